@@ -24,6 +24,8 @@ pub struct Config {
     pub max_flow_records: u64,
     /// Size at which a chunk of a move ends; at most [`PAGE_BYTES`].
     pub chunk_bytes: usize,
+    /// Size of each partition's decoded accounts, which one tick can exceed by those that it loads.
+    pub account_cache_bytes: usize,
 }
 
 impl Config {
@@ -38,6 +40,7 @@ impl Config {
             max_outbox_bytes: 1 << 30,
             max_flow_records: 1_000_000,
             chunk_bytes: PAGE_BYTES,
+            account_cache_bytes: 32 << 20,
         }
     }
 

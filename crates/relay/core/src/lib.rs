@@ -29,6 +29,7 @@ mod sender;
 mod store;
 mod timer;
 mod transaction;
+mod unordered_map;
 
 pub use admin::*;
 pub use config::Config;

@@ -9,6 +9,7 @@ use vireo_state::{ReadError, State};
 
 use crate::account::AccountCache;
 use crate::dispatch::StateMachines;
+use crate::store::CounterWrite;
 use crate::transaction::{DeferredChanges, Transaction};
 use crate::{Config, Host, Input, Output, Result, RuntimeStatus};
 
@@ -29,6 +30,8 @@ pub struct Partition {
     slots: Range<u8>,
     machines: StateMachines,
     accounts: AccountCache,
+    /// Empty after a poll.
+    counter_writes: Vec<CounterWrite>,
     /// The claimed route version of each account whose entry could not be read when its claim
     /// arrived. Each lease renewal repeats the claim until it is stored.
     unrecorded_claims: BTreeMap<AccountId, u64>,
@@ -67,13 +70,14 @@ impl Partition {
             slots,
             machines,
             accounts: AccountCache::default(),
+            counter_writes: Vec::new(),
             unrecorded_claims: BTreeMap::new(),
             unavailable_at: Duration::ZERO,
             deferred: DeferredChanges::default(),
         }
     }
 
-    /// Applies one input.
+    /// Applies one input. Its writes are complete only after the next [`Self::poll`].
     ///
     /// After a cache miss, pass the input again once its rows are loaded, and before any later
     /// input of the same [`Input::account`].
@@ -111,7 +115,11 @@ impl Partition {
         if !(context.runtime.has_lease && context.runtime.is_clock_trusted) {
             self.unavailable_at = context.runtime.uptime;
         }
-        self.run_transaction(context, StateMachines::run_due_work);
+        self.run_transaction(context, |machines, transaction| {
+            machines.run_due_work(transaction);
+            transaction.store_counters();
+        });
+        self.accounts.evict_accounts(self.config.account_cache_bytes, context.runtime.uptime);
         context.host.set_reserved_bytes(self.machines.transfers.sum_reserved_bytes());
         self.machines.get_poll_delay(&context.runtime)
     }
@@ -139,6 +147,8 @@ impl Partition {
             service_duration: context.runtime.uptime.saturating_sub(self.unavailable_at),
             state: context.state,
             accounts: &mut self.accounts,
+            account_index: None,
+            counter_writes: &mut self.counter_writes,
             host: context.host,
             outputs: context.outputs,
             deferred: &mut self.deferred,

@@ -11,7 +11,7 @@ use vireo_state::{ReadError, State};
 
 use crate::account::AccountCache;
 use crate::lookup::Purpose;
-use crate::store::Timer;
+use crate::store::{CounterWrite, Timer};
 use crate::{Config, Host, Output, REFRESH_LOOKUP_ID, RequestId, Result, Rule, RuntimeStatus};
 
 /// The revertible effects of one call to a partition. It cannot change any volatile state.
@@ -26,6 +26,10 @@ pub(crate) struct Transaction<'a> {
     pub service_duration: Duration,
     pub state: &'a mut dyn State,
     pub accounts: &'a mut AccountCache,
+    /// The index in `accounts` of the account that the handler has opened.
+    pub account_index: Option<usize>,
+    /// Those of the current tick.
+    pub counter_writes: &'a mut Vec<CounterWrite>,
     pub host: &'a mut dyn Host,
     pub outputs: &'a mut Vec<Output>,
     pub deferred: &'a mut DeferredChanges,
@@ -56,6 +60,8 @@ impl Transaction<'_> {
             service_duration: self.service_duration,
             state: self.state,
             accounts: self.accounts,
+            account_index: self.account_index,
+            counter_writes: self.counter_writes,
             host: self.host,
             outputs: self.outputs,
             deferred: self.deferred,
@@ -70,7 +76,7 @@ impl Transaction<'_> {
     pub fn run_atomically<T>(&mut self, handler: impl FnOnce(&mut Self) -> Result<T>) -> Result<T> {
         self.state.set_savepoint();
         self.accounts.set_savepoint();
-        let output_count = self.outputs.len();
+        let (output_count, counter_write_count) = (self.outputs.len(), self.counter_writes.len());
         let DeferredChanges { written_keys, timers, lookups, rules, .. } = &*self.deferred;
         let needed_read_retry = self.deferred.needs_read_retry;
         let key_count = written_keys.as_ref().map_or(0, Vec::len);
@@ -79,6 +85,7 @@ impl Transaction<'_> {
             self.state.roll_back();
             self.accounts.roll_back();
             self.outputs.truncate(output_count);
+            self.counter_writes.truncate(counter_write_count);
             self.deferred.written_keys.iter_mut().for_each(|keys| keys.truncate(key_count));
             self.deferred.timers.truncate(timer_count);
             self.deferred.lookups.truncate(lookup_count);

@@ -86,6 +86,9 @@ fn unreadable_outbox_row_is_not_skipped_by_its_flow_or_by_a_move() {
     pair.run_for(Duration::from_secs(1));
     let later_keys = pair.queue_messages();
     pair.damage_row(Keyspace::Queues, FIRST_STORAGE_ID, 0);
+    // Otherwise the message is transmitted from memory.
+    pair.nodes[0].disk.sync();
+    pair.nodes[0].restart_process(1);
     pair.nodes[0].shared.link_states.clear();
     pair.run_for(Duration::from_secs(10));
     assert_eq!(pair.list_resolved(later_keys), [false, true, true]);

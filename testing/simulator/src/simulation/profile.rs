@@ -50,6 +50,10 @@ impl Profile {
             chunk_bytes: choose_value(random, [1500, 6000, defaults.chunk_bytes]),
             ..defaults
         };
+        if config.chunk_bytes < defaults.chunk_bytes {
+            // The small sizes hold about one and four accounts.
+            config.account_cache_bytes = config.chunk_bytes;
+        }
         if !fault_duration.is_zero() && random.random_bool(0.15) {
             (config.max_timeline_bytes, config.max_outbox_bytes) =
                 (crate::fixtures::SMALL_TIMELINE_QUOTA, 1000);

@@ -1,5 +1,6 @@
 //! The simulated runtime of a relay: it releases a batch's effects when its disk has synced.
 
+use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
 use std::time::Duration;
 
 use rand::Rng;
@@ -137,6 +138,11 @@ impl Simulation {
         }
         self.relays[index].is_syncing = false;
         self.relays[index].node.disk.sync();
+        if self.options.is_traced {
+            // With this line, equal traces of two builds also show that they store equal rows.
+            let hasher = BuildHasherDefault::<DefaultHasher>::new();
+            self.print_trace(&("row hash", index, hasher.hash_one(&self.relays[index].node.disk)));
+        }
         self.handle_lease_sync(index);
         self.release_effects(index)?;
         let Relay { node, activated_routes, served_routes, .. } = &mut self.relays[index];

@@ -175,16 +175,15 @@ impl AccountTransaction<'_> {
 
     /// A flow that stays has a key record too, which keeps the timer armed.
     fn collect_last_keys(&mut self, after: &[u8]) -> Result<Option<Bytes>> {
-        let prefix = self.storage.table_prefix::<()>(Table::OutgoingFlows);
-        let page = self.transaction.scan_prefix(&prefix, after, WORK_LIMIT)?;
-        for (row_key, value) in &page.rows {
-            let flow: OutgoingFlow = decode_row(value)?;
+        let prefix = self.storage.table_prefix::<OutgoingFlow>(Table::OutgoingFlows);
+        let (flows, cursor) = self.transaction.scan_flows(&prefix, after, WORK_LIMIT.row_count)?;
+        for (row_key, flow) in flows {
             if flow.pending_count == 0 && flow.last_key <= self.header.key_floor {
-                self.transaction.delete_raw_row(prefix.keyspace(), row_key);
+                self.transaction.delete_row(&row_key);
                 self.transaction.record_rule(Rule::LastKeyCollected);
             }
         }
-        Ok(page.cursor)
+        Ok(cursor)
     }
 
     /// Returns the cursor and the delay of the next step, if the scan is incomplete.
@@ -196,27 +195,24 @@ impl AccountTransaction<'_> {
     ) -> Result<Option<(Bytes, Duration)>> {
         let prefix = self.storage.table_prefix::<FlowRecord>(Table::FlowRecords);
         // Each row may cause a lookup and a message, so a step takes fewer of them.
-        let page = self.transaction.scan_prefix(&prefix, after, ScanLimit::from_row_count(64))?;
-        let mut records = Vec::new();
-        for (row_key, value) in page.rows {
-            let sender = AccountId(parse_field(&row_key, TABLE_PREFIX_BYTES)?);
-            let device = DeviceId(parse_field(&row_key, TABLE_PREFIX_BYTES + 32)?);
-            let flow = FlowId { sender, device, recipient: self.id() };
-            records.push((row_key, flow, decode_row::<FlowRecord>(&value)?.highest_key()));
-        }
+        let (records, next_cursor) = self.transaction.scan_flows(&prefix, after, 64)?;
         let window = self.transaction.config.delivery_window;
-        let due_times = records.iter().map(|(_, _, highest_key)| highest_key.deadline(window));
+        let due_times = records.iter().map(|(_, record)| record.highest_key().deadline(window));
         *next_due_at = select_batch_time(due_times.collect()).min(*next_due_at);
-        let mut cursor = Bytes::copy_from_slice(after.max(&prefix));
-        for (row_key, flow, highest_key) in records {
-            if self.transaction.is_overdue(highest_key)
-                && let Some(delay) = retirements.request_retirement(self, flow, highest_key)
+        let mut cursor = after.max(&prefix);
+        for (row_key, record) in &records {
+            let sender = AccountId(parse_field(row_key, TABLE_PREFIX_BYTES)?);
+            let device = DeviceId(parse_field(row_key, TABLE_PREFIX_BYTES + 32)?);
+            let flow = FlowId { sender, device, recipient: self.id() };
+            if self.transaction.is_overdue(record.highest_key())
+                && let Some(delay) =
+                    retirements.request_retirement(self, flow, record.highest_key())
             {
-                return Ok(Some((cursor, delay)));
+                return Ok(Some((Bytes::copy_from_slice(cursor), delay)));
             }
             cursor = row_key;
         }
-        Ok(page.cursor.map(|cursor| (cursor, Duration::ZERO)))
+        Ok(next_cursor.map(|cursor| (cursor, Duration::ZERO)))
     }
 }
 

@@ -3,6 +3,7 @@
 use vireo_protocol::{AccountId, AccountResponse, ApiError, DeviceList, ErrorCode, Signed};
 use vireo_state::ReadError;
 
+use super::cache::ActiveDevices;
 use super::{AccountTransaction, RequestResult, create_unauthorized_error};
 use crate::store::{DeviceCursor, StorageId};
 use crate::transaction::Transaction;
@@ -32,7 +33,6 @@ impl Transaction<'_> {
         previous: Option<&DeviceList>,
         devices: &Signed<DeviceList>,
     ) {
-        self.accounts.remove_account(devices.account);
         self.write_row(&storage.devices_key(), devices);
         let cursor = DeviceCursor { acknowledged_position: 0, last_active_at: self.runtime.now };
         for device in devices.iter_active() {
@@ -44,6 +44,17 @@ impl Transaction<'_> {
 }
 
 impl AccountTransaction<'_> {
+    pub(super) fn read_active_devices(&mut self) -> Result<ActiveDevices> {
+        self.read_unless_cached(
+            |copy| copy.get_active_devices().cloned(),
+            |account| {
+                let devices = account.transaction.read_devices(account.storage)?;
+                Ok(devices.iter_active().map(|device| device.id).collect())
+            },
+            |copy, devices| copy.set_active_devices(devices.clone()),
+        )
+    }
+
     pub(super) fn set_devices(
         &mut self,
         current: &DeviceList,

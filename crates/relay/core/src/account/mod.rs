@@ -1,6 +1,7 @@
 //! A hosted account: whether this relay serves it, and its entry, header and counters.
 
 mod cache;
+mod cached_table;
 mod collect;
 mod devices;
 mod prekeys;
@@ -10,19 +11,17 @@ mod settings;
 mod standby;
 mod timeline;
 
+use std::fmt::Debug;
+
 use vireo_protocol::{AccountId, ApiError, CommittedRoute, DeviceId, ErrorCode};
 
-pub(crate) use self::cache::AccountCache;
+pub(crate) use self::cache::{AccountCache, CachedCopy};
 pub(crate) use self::devices::validate_devices;
 pub(crate) use self::prekeys::handle_key_query;
 pub(crate) use self::request::{RequestError, RequestResult, handle_request, separate_refusal};
 pub(crate) use self::settings::{validate_initial_settings, validate_push_subscription};
 pub(crate) use self::standby::validate_standby_routes;
-use crate::partition::get_slot;
-use crate::store::{
-    AccountEntry, Header, Hosting, Stage, StorageId, build_counter_deltas_key, build_counters_key,
-    build_entry_key,
-};
+use crate::store::{AccountEntry, Header, Hosting, Stage, StorageId, build_entry_key};
 use crate::transaction::Transaction;
 use crate::{Result, Rule};
 
@@ -37,6 +36,28 @@ pub(crate) struct AccountTransaction<'a> {
 impl AccountTransaction<'_> {
     pub fn id(&self) -> AccountId {
         self.route.account
+    }
+
+    fn open_cache(&mut self) -> Option<CachedCopy<'_>> {
+        self.transaction.accounts.open_copy(self.transaction.account_index?, self.storage)
+    }
+
+    /// Returns the cached value that `get` finds. Otherwise calls `read`, and `set` with its result.
+    fn read_unless_cached<T: Clone + PartialEq + Debug>(
+        &mut self,
+        get: impl FnOnce(CachedCopy<'_>) -> Option<T>,
+        read: impl Fn(&mut Self) -> Result<T>,
+        set: impl FnOnce(CachedCopy<'_>, &T),
+    ) -> Result<T> {
+        if let Some(value) = self.open_cache().and_then(get) {
+            debug_assert_eq!(value, read(self)?, "the cached value is stale");
+            return Ok(value);
+        }
+        let value = read(self)?;
+        if let Some(copy) = self.open_cache() {
+            set(copy, &value);
+        }
+        Ok(value)
     }
 }
 
@@ -99,55 +120,42 @@ impl Transaction<'_> {
         handler: impl FnOnce(&mut AccountTransaction<'_>) -> Result<T>,
     ) -> Result<T> {
         let Hosting { route, storage, .. } = hosting;
-        let cached =
-            self.accounts.get_copy(route.account, storage).and_then(|cached| cached.header.clone());
-        let is_cached = cached.is_some();
-        let stored_header = self.read_unless_cached(|| storage.header_key(), cached)?;
-        if !is_cached {
-            self.accounts.set_header(route.account, storage, &stored_header);
-        }
-        let header = stored_header.clone();
+        let account_index = self.accounts.find_copy(route.account, storage);
+        let transaction = Transaction { account_index, ..self.reborrow() };
         let mut account =
-            AccountTransaction { transaction: self.reborrow(), route, storage, header };
+            AccountTransaction { transaction, route, storage, header: Header::default() };
+        let stored_header = account.read_unless_cached(
+            |copy| copy.get_header().cloned(),
+            |account| account.transaction.read_or_default(&storage.header_key()),
+            |copy, header| copy.set_header(header),
+        )?;
+        account.header.clone_from(&stored_header);
         let result = handler(&mut account)?;
         if account.header != stored_header {
-            account.transaction.write_row(&storage.header_key(), &account.header);
-            account.transaction.accounts.set_header(route.account, storage, &account.header);
+            let AccountTransaction { mut transaction, header, .. } = account;
+            transaction.write_row(&storage.header_key(), &header);
+            if let Some(index) = account_index
+                && let Some(copy) = self.accounts.open_copy(index, storage)
+            {
+                copy.set_header(&header);
+            }
         }
         Ok(result)
     }
 
     pub fn read_entry(&mut self, account: AccountId) -> Result<AccountEntry> {
-        let cached = self.accounts.get_account(account).map(|cached| cached.entry.clone());
-        let is_cached = cached.is_some();
-        let mut entry = self.read_unless_cached(|| build_entry_key(account), cached)?;
-        if !is_cached && entry.hosting.is_some() {
-            self.accounts.insert_account(account, entry.clone());
-        }
+        let mut entry = if let Some(entry) = self.accounts.get_entry(account).cloned() {
+            debug_assert_eq!(entry, self.read_or_default(&build_entry_key(account))?);
+            entry
+        } else {
+            let entry = self.read_or_default(&build_entry_key(account))?;
+            self.accounts.insert_entry(account, &entry);
+            entry
+        };
         if let Some(&version) = self.unrecorded_claims.get(&account) {
             entry.claimed_version = entry.claimed_version.max(version);
         }
         Ok(entry)
-    }
-
-    /// Adds to the totals of the account's slot, whose row all of the slot's accounts depend on.
-    pub fn adjust_counters(
-        &mut self,
-        account: AccountId,
-        account_delta: i64,
-        message_delta: i64,
-    ) -> Result {
-        let mut key = build_counters_key(get_slot(account));
-        let mut counters = self.read_or_default(&key).or_else(|error| {
-            self.report_damage(error)?;
-            key = build_counter_deltas_key(get_slot(account));
-            self.read_or_default(&key)
-        })?;
-        counters.account_count = counters.account_count.wrapping_add_signed(account_delta);
-        counters.pending_message_count =
-            counters.pending_message_count.wrapping_add_signed(message_delta);
-        self.write_row(&key, &counters);
-        Ok(())
     }
 }
 

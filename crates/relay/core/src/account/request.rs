@@ -150,7 +150,7 @@ impl AccountTransaction<'_> {
             {
                 Ok(())
             }
-            _ if !self.is_device_active(device)? => {
+            _ if !self.read_active_devices()?.contains(&device) => {
                 Err(create_unauthorized_error(self.id(), device).into())
             }
             AccountRequest::CloseAccount => {
@@ -160,20 +160,6 @@ impl AccountTransaction<'_> {
             }
             _ => Ok(()),
         }
-    }
-
-    fn is_device_active(&mut self, device: DeviceId) -> Result<bool> {
-        let (id, storage) = (self.id(), self.storage);
-        let cached = self.transaction.accounts.get_copy(id, storage);
-        if cached.is_some_and(|cached| cached.active_device == Some(device)) {
-            debug_assert!(self.transaction.read_devices(storage)?.is_active(device));
-            return Ok(true);
-        }
-        let is_active = self.transaction.read_devices(storage)?.is_active(device);
-        if is_active && let Some(cached) = self.transaction.accounts.get_copy(id, storage) {
-            cached.active_device = Some(device);
-        }
-        Ok(is_active)
     }
 
     fn describe_account(&mut self, device: DeviceId) -> RequestResult {

@@ -43,9 +43,7 @@ impl AccountTransaction<'_> {
 
     /// Records that `device` is in use, and returns its position: for the account key, that of any device.
     pub(super) fn record_activity(&mut self, device: DeviceId) -> Result<u64> {
-        if device == self.to_key_id()
-            && !self.transaction.read_devices(self.storage)?.is_active(device)
-        {
+        if device == self.to_key_id() && !self.read_active_devices()?.contains(&device) {
             return Ok(self.read_acknowledged_positions()?.0);
         }
         self.update_cursor(device, 0)
@@ -114,8 +112,8 @@ impl AccountTransaction<'_> {
         let removed =
             self.transaction.read_or_default(&self.storage.cursor_key(self.to_key_id()))?;
         let (mut read_by_any, mut read_by_active) = (removed.acknowledged_position, u64::MAX);
-        for device in self.transaction.read_devices(self.storage)?.iter_active() {
-            let cursor = self.transaction.read_or_default(&self.storage.cursor_key(device.id))?;
+        for device in self.read_active_devices()? {
+            let cursor = self.transaction.read_or_default(&self.storage.cursor_key(device))?;
             read_by_any = read_by_any.max(cursor.acknowledged_position);
             if self.transaction.runtime.get_expiry_time()
                 < cursor.last_active_at + DEVICE_IDLE_TIMEOUT

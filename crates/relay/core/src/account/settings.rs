@@ -9,6 +9,7 @@ use vireo_protocol::{
 };
 use vireo_state::{ReadError, ScanLimit};
 
+use super::cache::PushSubscriptions;
 use super::{AccountTransaction, RequestResult};
 use crate::Result;
 use crate::store::{Header, StorageId, Table};
@@ -44,6 +45,16 @@ impl AccountTransaction<'_> {
     pub fn is_sender_blocked(&mut self, sender: AccountId) -> Result<bool> {
         Ok(self.header.blocked_sender_count > 0
             && self.transaction.read_row(&self.storage.blocked_sender_key(sender))?.is_some())
+    }
+
+    pub(super) fn read_push_subscriptions(&mut self) -> Result<PushSubscriptions> {
+        self.read_unless_cached(
+            |copy| copy.get_push_subscriptions().cloned(),
+            |account| {
+                account.transaction.read_or_default(&account.storage.push_subscriptions_key())
+            },
+            |copy, subscriptions| copy.set_push_subscriptions(subscriptions.clone()),
+        )
     }
 
     pub(super) fn set_blocked(&mut self, sender: AccountId, blocked: bool) -> RequestResult {
@@ -85,9 +96,7 @@ impl AccountTransaction<'_> {
         let mut settings =
             AccountSettings { closed: self.header.is_closed, ..AccountSettings::default() };
         if self.header.has_push_subscriptions {
-            settings
-                .push_subscriptions
-                .extend(self.transaction.read_or_default(&self.storage.push_subscriptions_key())?);
+            settings.push_subscriptions.extend(self.read_push_subscriptions()?);
         }
         if self.header.blocked_sender_count > 0 {
             let prefix = self.storage.table_prefix::<()>(Table::BlockedSenders);

@@ -136,8 +136,7 @@ impl AccountTransaction<'_> {
         self.transaction.insert_row(&self.storage.timeline_key(entry.position), &entry);
         self.transaction.outputs.push(Output::Appended { account: self.id(), entry });
         if self.header.has_push_subscriptions && !is_sent_copy {
-            let subscriptions =
-                self.transaction.read_or_default(&self.storage.push_subscriptions_key())?;
+            let subscriptions = self.read_push_subscriptions()?;
             self.transaction.outputs.push(Output::Wake { account: self.id(), subscriptions });
         }
         Ok(())

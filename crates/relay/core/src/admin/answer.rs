@@ -14,9 +14,8 @@ use crate::damage::ignore_damage;
 use crate::placement::Transfers;
 use crate::sender::{Outbox, Scheduler};
 use crate::store::{
-    AccountEntry, OutboxId, OutgoingFlow, Table, Timer, build_counter_deltas_key,
-    build_counters_key, build_entry_key, build_entry_prefix, build_queue_prefix,
-    build_timer_prefix, parse_field,
+    AccountEntry, CounterRow, OutboxId, OutgoingFlow, Table, Timer, build_entry_key,
+    build_entry_prefix, build_queue_prefix, build_timer_prefix, parse_field,
 };
 use crate::timer::TimerKind;
 use crate::transaction::Transaction;
@@ -79,8 +78,8 @@ impl QueryHandler<'_> {
         let loaded_flow_count = self.scheduler.count_loaded_flows() as u64;
         let mut statistics = Statistics { loaded_flow_count, ..Statistics::default() };
         for slot in self.transaction.slots.clone() {
-            let rows = [build_counters_key(slot), build_counter_deltas_key(slot)]
-                .map(|key| self.transaction.read_or_default(&key));
+            let rows = [CounterRow::Totals, CounterRow::Deltas]
+                .map(|row| self.transaction.read_counters(slot, row));
             match rows {
                 [Ok(counters), Ok(deltas)] => {
                     statistics.account_count +=

@@ -66,6 +66,10 @@ impl RowSummary {
         } else if self.highest_message_key > header.highest_key {
             let (key, highest_key) = (self.highest_message_key, header.highest_key);
             Some(format!("message key {key} is above the header's highest_key {highest_key}"))
+        } else if header.highest_key == MessageKey::MIN
+            && self.row_counts[Table::OutgoingFlows as usize].0 != 0
+        {
+            Some("the account has an outgoing flow, but the header has no highest_key".to_owned())
         } else if self.flow_balance.0 != 0 {
             Some("the pending_count of a flow differs from its number of outbox rows".to_owned())
         } else {

@@ -7,8 +7,8 @@ use super::PlacementHandler;
 use crate::damage::ignore_damage;
 use crate::partition::get_slot;
 use crate::store::{
-    AccountEntry, Hosting, OutboxId, OutgoingFlow, Stage, StorageId, Table, Timer, WORK_LIMIT,
-    build_counters_key, decode_row,
+    AccountEntry, CounterRow, Hosting, OutboxId, OutgoingFlow, Stage, StorageId, Table, Timer,
+    WORK_LIMIT, decode_row,
 };
 use crate::timer::{TimerKind, TimerProgress};
 use crate::transaction::Transaction;
@@ -16,11 +16,11 @@ use crate::{Output, Result, Rule};
 
 impl PlacementHandler<'_> {
     pub(super) fn allocate_storage(&mut self) -> Result<StorageId> {
-        let key = build_counters_key(get_slot(self.account));
-        let mut counters = self.transaction.read_or_default(&key)?;
+        let slot = get_slot(self.account);
+        let mut counters = self.transaction.read_counters(slot, CounterRow::Totals)?;
         counters.next_storage_sequence += 1;
-        self.transaction.write_row(&key, &counters);
-        Ok(StorageId::new(get_slot(self.account), counters.next_storage_sequence - 1))
+        self.transaction.write_counters(slot, CounterRow::Totals, counters);
+        Ok(StorageId::new(slot, counters.next_storage_sequence - 1))
     }
 
     /// Creates the data of a registered or recovered account.

@@ -125,7 +125,7 @@ impl Scheduler {
         let envelopes = outbox.read_envelopes(MessageKey::MIN, through, WORK_LIMIT)?;
         let key = envelopes.last().map_or(first_key, |envelope| envelope.message.key);
         self.get_loaded_flow(outbox.id).phase = Phase::Cancelling;
-        self.send_flow_request(
+        self.get_loaded_flow(outbox.id).send_request(
             outbox,
             destination,
             FlowOperation::Cancel { flow: outbox.id.flow, key },

@@ -10,6 +10,7 @@ mod routing;
 mod scheduler;
 mod submit;
 mod transmit;
+mod unsent;
 mod verdict;
 
 pub(crate) use outbox::Outbox;

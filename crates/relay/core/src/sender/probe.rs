@@ -126,7 +126,7 @@ impl Scheduler {
     pub(super) fn start_probe(&mut self, outbox: &mut Outbox<'_, '_>, destination: Destination) {
         let operation = FlowOperation::Cancel { flow: outbox.id.flow, key: outbox.get_probe_key() };
         self.get_loaded_flow(outbox.id).phase = Phase::Cancelling;
-        self.send_flow_request(outbox, destination, operation);
+        self.get_loaded_flow(outbox.id).send_request(outbox, destination, operation);
     }
 
     /// Resolves the messages up to `delivered_through`, and restores the flow's `last_key`.

@@ -69,14 +69,17 @@ impl Scheduler {
             // The peer's other flows may have moved too.
             self.get_backlog(loaded.peer).skip_page_delay();
             self.load_flow(id, outbox.flow.peer(), loaded.class, true);
+            if loaded.in_flight.is_empty() {
+                self.change_unsent(id, |unsent, _| *unsent = loaded.unsent);
+            }
         }
         Ok(true)
     }
 
     pub(super) fn look_up_recipient(&mut self, outbox: &mut Outbox<'_, '_>) {
         let timeout_at = outbox.account.transaction.runtime.uptime + REPLY_TIMEOUT;
+        self.clear_in_flight(outbox.id);
         let loaded = self.get_loaded_flow(outbox.id);
-        loaded.in_flight.clear();
         (loaded.phase, loaded.timeout_at) = (Phase::LookingUp, Some(timeout_at));
         let purpose = Purpose::RouteFlow { id: outbox.id, last_key: outbox.flow.last_key };
         outbox.account.transaction.start_lookup(outbox.id.flow.recipient, purpose);

@@ -3,7 +3,7 @@
 //! Every flow with unresolved messages has a queue row under its peer. A flow is either loaded
 //! here, or its peer's [`Backlog`] is marked to find it again.
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::{BTreeSet, VecDeque};
 use std::ops::Range;
 use std::time::Duration;
 
@@ -11,17 +11,19 @@ use super::backlog::Backlog;
 use super::invalid_envelopes::FaultySenders;
 use super::outbox::OutboxEntry;
 use super::route_check::RouteCheck;
+use super::unsent::UnsentMessages;
 use crate::TrafficClass;
 use crate::store::OutboxId;
-use vireo_protocol::{Envelope, MessageKey, RelayId};
+use crate::unordered_map::UnorderedMap;
+use vireo_protocol::{MessageKey, RelayId};
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
 pub(crate) struct Scheduler {
     pub(super) faulty_senders: FaultySenders,
-    pub(super) flows: BTreeMap<OutboxId, LoadedFlow>,
+    pub(super) flows: UnorderedMap<OutboxId, LoadedFlow>,
     /// Each key is the home of a committed route, a known relay that an import named,
     /// `UNROUTED_PEER` or `UNKNOWN_PEER`. The directory's `MAX_RELAY_COUNT` therefore bounds them.
-    pub(super) peers: BTreeMap<RelayId, PeerQueue>,
+    pub(super) peers: UnorderedMap<RelayId, PeerQueue>,
     /// For each traffic class, the peers that may have work, in round-robin order.
     runnable_peers: [VecDeque<RelayId>; 2],
     /// As of the last tick.
@@ -32,8 +34,10 @@ pub(crate) struct Scheduler {
     pub(super) parked_peers: BTreeSet<RelayId>,
     pub(super) parked_slots: Vec<u8>,
     pub(super) parked_flows: BTreeSet<OutboxId>,
-    /// The flows that may have `new_messages`.
-    new_message_flows: Vec<OutboxId>,
+    /// The size of the `unsent` messages of all flows.
+    pub(super) unsent_bytes: usize,
+    /// The flows whose `unsent` messages have exceeded `MAX_UNSENT_BYTES` since the last poll.
+    overflowed_flows: Vec<OutboxId>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
@@ -43,10 +47,7 @@ pub(super) struct LoadedFlow {
     pub phase: Phase,
     /// The messages sent in this attempt: always a prefix of the flow's unresolved messages.
     pub in_flight: VecDeque<OutboxEntry>,
-    /// The keys that directly precede the flow's last key, as noted since its last turn.
-    pub earlier_keys: Vec<MessageKey>,
-    /// The flow's last messages, if they were saved since the last poll, which bounds their size.
-    pub new_messages: Vec<NewMessage>,
+    pub unsent: UnsentMessages,
     /// The maximum length of `in_flight`.
     pub window: usize,
     pub attempt: u32,
@@ -60,15 +61,6 @@ pub(super) struct LoadedFlow {
     /// The overdue messages up to this key are cancelled, so a `Deliver` only fetches their verdict.
     pub cancelled_through: MessageKey,
     is_ready: bool,
-}
-
-/// What lets a message be transmitted and resolved without reading its rows.
-#[derive(Clone, Debug, PartialEq, Eq, Hash)]
-pub(super) struct NewMessage {
-    pub envelope: Envelope,
-    pub digest: [u8; 12],
-    /// The flow's count after this submit. Resolving any message breaks the sequence.
-    pub pending_count: u64,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -138,8 +130,7 @@ impl Scheduler {
                 class,
                 phase: Phase::Delivering,
                 in_flight: VecDeque::new(),
-                earlier_keys: Vec::new(),
-                new_messages: Vec::new(),
+                unsent: UnsentMessages::default(),
                 window: if is_new { NEW_FLOW_WINDOW } else { RETRY_WINDOW },
                 attempt: 0,
                 failure_count: 0,
@@ -154,31 +145,36 @@ impl Scheduler {
         self.mark_ready(id);
     }
 
-    /// Notes that `key` is no longer the last key of a flow, so that sending it needs no scan.
-    pub(super) fn record_earlier_key(&mut self, id: OutboxId, key: MessageKey) {
+    /// Calls `change` with the unsent messages of a loaded flow, and the number of those in flight.
+    pub(super) fn change_unsent(
+        &mut self,
+        id: OutboxId,
+        change: impl FnOnce(&mut UnsentMessages, usize),
+    ) {
         let Some(flow) = self.flows.get_mut(&id) else { return };
-        if flow.earlier_keys.len() == MAX_EARLIER_KEYS {
-            flow.earlier_keys.remove(0);
+        let previous_bytes = flow.unsent.count_bytes();
+        change(&mut flow.unsent, flow.in_flight.len());
+        self.unsent_bytes = self.unsent_bytes + flow.unsent.count_bytes() - previous_bytes;
+        if self.unsent_bytes > MAX_UNSENT_BYTES && flow.unsent.count_bytes() > previous_bytes {
+            self.overflowed_flows.push(id);
         }
-        flow.earlier_keys.push(key);
     }
 
-    pub(super) fn keep_new_message(&mut self, id: OutboxId, message: NewMessage) {
-        let Some(flow) = self.flows.get_mut(&id) else { return };
-        match flow.new_messages.last() {
-            Some(last) if last.pending_count + 1 == message.pending_count => {}
-            Some(_) => flow.new_messages.clear(),
-            None => self.new_message_flows.push(id),
-        }
-        flow.new_messages.push(message);
-    }
-
-    /// Frees the messages that a poll has not transmitted.
-    pub(super) fn drop_new_messages(&mut self) {
-        for id in self.new_message_flows.drain(..) {
-            if let Some(flow) = self.flows.get_mut(&id) {
-                flow.new_messages = Vec::new();
+    /// Frees the messages that a poll has not transmitted and that do not fit. So flows that wait
+    /// for long never keep others from transmitting out of memory.
+    pub(super) fn drop_overflowed_messages(&mut self) {
+        while let Some(id) = self.overflowed_flows.pop() {
+            if self.unsent_bytes > MAX_UNSENT_BYTES {
+                self.change_unsent(id, |unsent, _| unsent.clear());
             }
+        }
+    }
+
+    /// Makes the messages in flight the first unsent ones again, which are then read from the outbox.
+    pub(super) fn clear_in_flight(&mut self, id: OutboxId) {
+        if let Some(flow) = self.flows.get_mut(&id).filter(|flow| !flow.in_flight.is_empty()) {
+            flow.in_flight.clear();
+            self.change_unsent(id, |unsent, _| unsent.clear());
         }
     }
 
@@ -207,6 +203,7 @@ impl Scheduler {
     /// Removes a flow that needs no further attempt from this partition's memory.
     pub(super) fn unload_flow(&mut self, id: OutboxId) -> Option<LoadedFlow> {
         let flow = self.flows.remove(&id)?;
+        self.unsent_bytes -= flow.unsent.count_bytes();
         self.get_class_queue(flow.peer, flow.class).loaded_count -= 1;
         if flow.class == TrafficClass::Backlog {
             self.mark_runnable(flow.peer, flow.class);
@@ -223,8 +220,8 @@ impl Scheduler {
 
     /// Starts a new attempt from the flow's first unresolved message, at once or at `retry_at`.
     pub(super) fn restart_flow(&mut self, id: OutboxId, retry_at: Option<Duration>) {
+        self.clear_in_flight(id);
         let Some(flow) = self.flows.get_mut(&id) else { return };
-        flow.in_flight.clear();
         flow.attempt = flow.attempt.wrapping_add(1);
         flow.timeout_at = retry_at;
         if retry_at.is_some() {
@@ -243,7 +240,7 @@ impl Scheduler {
         let is_waiting = |flow: &LoadedFlow| {
             flow.peer == peer && flow.phase != Phase::LookingUp && flow.timeout_at.is_some()
         };
-        let ids: Vec<OutboxId> =
+        let ids: BTreeSet<OutboxId> =
             self.flows.iter().filter(|(_, flow)| is_waiting(flow)).map(|(id, _)| *id).collect();
         ids.into_iter().for_each(|id| self.restart_flow(id, None));
         self.schedule_peer(peer);
@@ -267,9 +264,10 @@ impl Scheduler {
             let has_backlog = queue.backlog.reset_if_idle(uptime);
             has_backlog || queue.classes.iter().any(|queue| queue.loaded_count > 0)
         });
+        self.flows.shrink_if_sparse();
         self.unreachable_peer_count =
             self.peers.values().filter(|queue| queue.backlog.was_unreachable).count();
-        let peers: Vec<RelayId> = self.peers.keys().copied().collect();
+        let peers: BTreeSet<RelayId> = self.peers.keys().copied().collect();
         peers.into_iter().for_each(|peer| self.schedule_peer(peer));
     }
 
@@ -326,8 +324,8 @@ const MAX_LOADED_FLOWS: usize = 32_768;
 const MIN_FLOWS_PER_PEER: usize = 64;
 const MAX_LIVE_FLOWS_PER_PEER: usize = 8192;
 const MAX_BACKLOG_FLOWS_PER_PEER: usize = 2048;
-/// One scan costs about as much as this many point reads.
-const MAX_EARLIER_KEYS: usize = 16;
+/// For each partition: over a second of its messages. A tick may exceed it by those that it handles.
+const MAX_UNSENT_BYTES: usize = 8 << 20;
 const NEW_FLOW_WINDOW: usize = 2048;
 /// Small, so that probing a blocked flow retransmits little. Each verdict widens it.
 pub(super) const RETRY_WINDOW: usize = 8;

@@ -7,7 +7,8 @@ use vireo_protocol::{
 };
 
 use super::outbox::Outbox;
-use super::scheduler::{NewMessage, Scheduler};
+use super::scheduler::Scheduler;
+use super::unsent::UnsentMessage;
 use crate::account::{
     AccountTransaction, RequestError, RequestResult, create_closed_error, create_disk_full_error,
 };
@@ -75,14 +76,12 @@ impl Scheduler {
         // 8.
         outbox.save_message(envelope, digest)?;
         outbox.account.transaction.record_rule(Rule::SubmitSaved);
-        self.record_earlier_key(outbox.id, last_key);
-        let is_new = outbox.flow.pending_count == 1;
-        self.load_flow(outbox.id, outbox.flow.peer(), TrafficClass::Live, is_new);
-        let pending_count = outbox.flow.pending_count;
-        self.keep_new_message(
-            outbox.id,
-            NewMessage { envelope: envelope.clone(), digest, pending_count },
-        );
+        let Outbox { id, ref flow, .. } = outbox;
+        self.load_flow(id, flow.peer(), TrafficClass::Live, flow.pending_count == 1);
+        let message = UnsentMessage { envelope: envelope.clone(), digest: Some(digest) };
+        self.change_unsent(id, |unsent, in_flight_count| {
+            unsent.record_submit(message, flow.pending_count, in_flight_count)
+        });
         Ok(AccountResponse::Saved(MessageStatus::Pending))
     }
 }

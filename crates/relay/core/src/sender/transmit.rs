@@ -3,12 +3,14 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use vireo_protocol::{Envelope, FlowOperation, FlowRequest, MessageKey, PeerMessage, RelayId};
+use vireo_protocol::{FlowOperation, FlowRequest, MessageKey, PeerMessage, RelayId};
 use vireo_state::{ReadError, ScanLimit};
 
 use super::invalid_envelopes::FAULTY_SENDER_WINDOW;
-use super::outbox::{Outbox, OutboxEntry};
+use super::outbox::Outbox;
 use super::scheduler::{LoadedFlow, Phase, Scheduler};
+use super::unsent::UnsentMessage;
+use crate::account::AccountTransaction;
 use crate::store::{Destination, OutboxId, OutgoingFlow};
 use crate::transaction::Transaction;
 use crate::{LinkState, Output, Result, Rule, TrafficClass};
@@ -34,7 +36,7 @@ impl Scheduler {
                 work_count += flow_count.max(transaction.outputs.len() - output_count).max(1);
             }
         }
-        self.drop_new_messages();
+        self.drop_overflowed_messages();
     }
 
     /// Gives `peer` one turn. Returns the number of flows served.
@@ -140,50 +142,31 @@ impl Scheduler {
         Ok(())
     }
 
+    /// Gives a flow one turn: decides which of its unsent messages it may transmit, and sends those.
     fn transmit_messages(
         &mut self,
         outbox: &mut Outbox<'_, '_>,
         destination: Destination,
     ) -> Result {
         let id = outbox.id;
-        let loaded = self.get_loaded_flow(id);
-        let (class, in_flight_count) = (loaded.class, loaded.in_flight.len());
-        let mut previous_key = loaded.in_flight.back().map(|entry| entry.key);
-        let unsent_count = (outbox.flow.pending_count as usize).saturating_sub(in_flight_count);
-        let mut allowed_count = unsent_count.min(loaded.window.saturating_sub(in_flight_count));
+        let LoadedFlow { ref in_flight, window, cancelled_through, .. } = *self.get_loaded_flow(id);
+        let in_flight_count = in_flight.len();
         let is_faulty =
             self.faulty_senders.contains(id.flow.sender, outbox.account.transaction.runtime);
-        if is_faulty {
-            allowed_count = allowed_count.min(FAULTY_SENDER_WINDOW.saturating_sub(in_flight_count));
-        }
+        let window = if is_faulty { window.min(FAULTY_SENDER_WINDOW) } else { window };
+        let mut allowed_count =
+            (outbox.flow.pending_count as usize).min(window).saturating_sub(in_flight_count);
         if allowed_count == 0 {
             return Ok(());
         }
-        let new_messages = &self.get_loaded_flow(id).new_messages;
-        let are_all_new = new_messages.len() == unsent_count
-            && new_messages[unsent_count - 1].pending_count == outbox.flow.pending_count
-            && unsent_count <= allowed_count
-            && !TURN_LIMIT.is_reached(
-                unsent_count,
-                new_messages.iter().map(|message| message.envelope.byte_count()).sum(),
-            );
-        let mut envelopes = if are_all_new {
-            new_messages.iter().map(|message| message.envelope.clone()).collect()
-        } else {
-            self.read_unsent(outbox, previous_key.unwrap_or_default(), unsent_count, allowed_count)?
-        };
-        let Some(first_key) = envelopes.first().map(|envelope| envelope.message.key) else {
-            return Err(ReadError::Damaged(format!(
-                "the outbox of {id:?} lacks {unsent_count} rows"
-            )));
-        };
+        let first_key = self.load_unsent(outbox, allowed_count)?;
         if outbox.needs_probe() {
             self.start_probe(outbox, destination);
             return Ok(());
         }
-        let cancelled_through = self.get_loaded_flow(id).cancelled_through;
+        let mut max_key = MessageKey::MAX;
         if first_key <= cancelled_through {
-            envelopes.retain(|envelope| envelope.message.key <= cancelled_through);
+            max_key = cancelled_through;
         } else if outbox.account.transaction.is_overdue(first_key) {
             return if in_flight_count == 0 {
                 self.cancel_overdue_prefix(outbox, destination, first_key)
@@ -191,112 +174,107 @@ impl Scheduler {
                 Ok(())
             };
         } else if self.is_destination_uncertain(outbox) {
-            envelopes.retain(|envelope| envelope.message.key <= outbox.flow.transmitted_through);
-            if envelopes.is_empty() {
+            max_key = outbox.flow.transmitted_through;
+            if first_key > max_key {
                 if in_flight_count == 0 {
                     self.start_probe(outbox, destination);
                 }
                 return Ok(());
             }
         }
-
         if is_faulty {
+            let envelopes = self.get_loaded_flow(id).unsent.iter_envelopes().take(allowed_count);
+            let envelopes = envelopes.filter(|envelope| envelope.message.key <= max_key);
+            let envelopes = Vec::from_iter(envelopes.cloned());
             allowed_count = self.verify_unsent(outbox, &envelopes, in_flight_count == 0)?;
-            envelopes.truncate(allowed_count);
-            if envelopes.is_empty() {
+            if allowed_count == 0 {
                 return Ok(());
             }
         }
-
-        self.get_loaded_flow(id).earlier_keys.clear();
-        let transmitted_through = outbox.flow.transmitted_through;
-        let mut sent_count = 0;
-        for envelope in envelopes {
-            if sent_count > 0
-                && !outbox.account.transaction.host.has_credit(destination.home, class)
-            {
-                break;
-            }
-            let key = envelope.message.key;
-            outbox.account.transaction.host.consume_credit(
-                destination.home,
-                class,
-                envelope.byte_count(),
-            );
-            outbox.account.transaction.record_rule(Rule::Transmitted);
-            if key <= transmitted_through {
-                outbox.account.transaction.record_rule(Rule::Retransmitted);
-            }
-            outbox.flow.transmitted_through = transmitted_through.max(key);
-            let loaded = self.get_loaded_flow(id);
-            let digest = are_all_new.then(|| loaded.new_messages[sent_count].digest);
-            loaded.in_flight.push_back(OutboxEntry { digest, ..(&envelope).into() });
-            self.send_flow_request(
-                outbox,
-                destination,
-                FlowOperation::Deliver { envelope, previous_key },
-            );
-            previous_key = Some(key);
-            sent_count += 1;
-        }
-        if outbox.flow.transmitted_through != transmitted_through {
-            outbox.account.transaction.write_row(&id.flow_key(), &outbox.flow);
-        }
-        if sent_count < allowed_count {
+        if self.send_deliveries(outbox, destination, allowed_count, max_key) < allowed_count {
             self.mark_ready(id);
         }
         Ok(())
     }
 
-    /// Reads up to `allowed_count` of the `unsent_count` messages above `after`.
-    fn read_unsent(
+    /// Returns the first unsent key. Reads up to `allowed_count` messages unless some are in memory.
+    fn load_unsent(
         &mut self,
         outbox: &mut Outbox<'_, '_>,
-        after: MessageKey,
-        unsent_count: usize,
         allowed_count: usize,
-    ) -> Result<Vec<Envelope>> {
-        let limit = ScanLimit { row_count: allowed_count.min(TURN_LIMIT.row_count), ..TURN_LIMIT };
-        // Point reads cost far less than a scan, and usually only the newest messages are unsent.
-        let earlier_keys = &self.get_loaded_flow(outbox.id).earlier_keys;
-        let first_index = earlier_keys.len().checked_sub(unsent_count - 1);
-        let Some(first_index) = first_index.filter(|_| unsent_count <= limit.row_count) else {
-            return outbox.read_envelopes(after, MessageKey::MAX, limit);
-        };
-        let (mut envelopes, mut byte_count) = (Vec::with_capacity(unsent_count), 0);
-        for key in earlier_keys[first_index..].iter().copied().chain([outbox.flow.last_key]) {
-            match outbox.account.transaction.read_row(&outbox.id.outbox_key(key))? {
-                Some(envelope) if !limit.is_reached(envelopes.len(), byte_count) => {
-                    byte_count += envelope.byte_count();
-                    envelopes.push(envelope);
-                }
-                // Only if all of the newest messages are unresolved are they the unsent ones.
-                _ => return outbox.read_envelopes(after, MessageKey::MAX, limit),
-            }
+    ) -> Result<MessageKey> {
+        let (id, pending_count) = (outbox.id, outbox.flow.pending_count);
+        let mut first_key = None;
+        self.change_unsent(id, |unsent, _| {
+            unsent.validate(pending_count);
+            first_key = unsent.iter_envelopes().next().map(|envelope| envelope.message.key);
+        });
+        if let Some(key) = first_key {
+            return Ok(key);
         }
-        Ok(envelopes)
+        let in_flight = &self.get_loaded_flow(id).in_flight;
+        let after = in_flight.back().map(|entry| entry.key).unwrap_or_default();
+        let unsent_count = pending_count as usize - in_flight.len();
+        // A point read costs far less than a scan, and one unsent message is usually the newest.
+        let newest_key = (unsent_count == 1).then(|| id.outbox_key(outbox.flow.last_key));
+        let newest = newest_key.map(|key| outbox.account.transaction.read_row(&key)).transpose()?;
+        let limit = ScanLimit { row_count: allowed_count.min(TURN_LIMIT.row_count), ..TURN_LIMIT };
+        let envelopes = match newest.flatten() {
+            Some(envelope) => vec![envelope],
+            None => outbox.read_envelopes(after, MessageKey::MAX, limit)?,
+        };
+        let first_key =
+            envelopes.first().map(|envelope| envelope.message.key).ok_or_else(|| {
+                ReadError::Damaged(format!("the outbox of {id:?} lacks {unsent_count} rows"))
+            })?;
+        self.change_unsent(id, |unsent, _| {
+            for envelope in envelopes {
+                unsent.push_message(UnsentMessage { envelope, digest: None });
+            }
+        });
+        Ok(first_key)
     }
 
-    pub(super) fn send_flow_request(
+    /// Sends the first `max_count` unsent messages up to `max_key`, as far as the turn and the link's
+    /// credit allow. Returns their number.
+    fn send_deliveries(
         &mut self,
         outbox: &mut Outbox<'_, '_>,
         destination: Destination,
-        operation: FlowOperation,
-    ) {
-        let timeout_at = outbox.account.transaction.runtime.uptime + REPLY_TIMEOUT;
-        let loaded = self.get_loaded_flow(outbox.id);
-        loaded.timeout_at.get_or_insert(timeout_at);
-        let request = FlowRequest {
-            sender_route: outbox.account.route,
-            incarnation: destination.incarnation,
-            attempt: loaded.attempt,
-            backlog: loaded.class == TrafficClass::Backlog,
-            operation,
-        };
-        outbox
-            .account
-            .transaction
-            .send_message(destination.home, PeerMessage::FlowRequest(request));
+        max_count: usize,
+        max_key: MessageKey,
+    ) -> usize {
+        let loaded = self.flows.get_mut(&outbox.id).expect("the flow is loaded");
+        let transmitted_through = outbox.flow.transmitted_through;
+        let (mut sent_count, mut sent_bytes) = (0, 0);
+        self.unsent_bytes -= loaded.unsent.count_bytes();
+        while sent_count < max_count && !TURN_LIMIT.is_reached(sent_count, sent_bytes) {
+            let transaction = &mut outbox.account.transaction;
+            let next_envelope = loaded.unsent.iter_envelopes().next();
+            if next_envelope.is_none_or(|envelope| envelope.message.key > max_key)
+                || (sent_count > 0 && !transaction.host.has_credit(destination.home, loaded.class))
+            {
+                break;
+            }
+            let message = loaded.unsent.pop_message().expect("the queue has a message");
+            let (entry, byte_count) = (message.to_entry(), message.envelope.byte_count());
+            transaction.host.consume_credit(destination.home, loaded.class, byte_count);
+            transaction.record_rule(Rule::Transmitted);
+            if entry.key <= transmitted_through {
+                transaction.record_rule(Rule::Retransmitted);
+            }
+            outbox.flow.transmitted_through = transmitted_through.max(entry.key);
+            let previous_key = loaded.in_flight.back().map(|entry| entry.key);
+            loaded.in_flight.push_back(entry);
+            let operation = FlowOperation::Deliver { envelope: message.envelope, previous_key };
+            loaded.send_request(outbox, destination, operation);
+            (sent_count, sent_bytes) = (sent_count + 1, sent_bytes + byte_count);
+        }
+        self.unsent_bytes += loaded.unsent.count_bytes();
+        if outbox.flow.transmitted_through != transmitted_through {
+            outbox.account.transaction.write_row(&outbox.id.flow_key(), &outbox.flow);
+        }
+        sent_count
     }
 
     /// Ends the delays that are over, and retries the flows whose peer has not answered.
@@ -313,7 +291,7 @@ impl Scheduler {
             }
             _ => false,
         });
-        let due_flows: Vec<(OutboxId, Phase)> =
+        let due_flows: BTreeMap<OutboxId, Phase> =
             due_flows.map(|(id, flow)| (*id, flow.phase)).collect();
         for (id, phase) in due_flows {
             if phase == Phase::Delayed {
@@ -331,6 +309,26 @@ impl Scheduler {
     /// Returns a flow that the caller has found in the scheduler and has not unloaded since.
     pub(super) fn get_loaded_flow(&mut self, id: OutboxId) -> &mut LoadedFlow {
         self.flows.get_mut(&id).expect("the flow is loaded")
+    }
+}
+
+impl LoadedFlow {
+    pub(super) fn send_request(
+        &mut self,
+        outbox: &mut Outbox<'_, '_>,
+        destination: Destination,
+        operation: FlowOperation,
+    ) {
+        let AccountTransaction { transaction, route, .. } = outbox.account;
+        self.timeout_at.get_or_insert(transaction.runtime.uptime + REPLY_TIMEOUT);
+        let request = FlowRequest {
+            sender_route: *route,
+            incarnation: destination.incarnation,
+            attempt: self.attempt,
+            backlog: self.class == TrafficClass::Backlog,
+            operation,
+        };
+        transaction.send_message(destination.home, PeerMessage::FlowRequest(request));
     }
 }
 

@@ -121,6 +121,7 @@ impl Scheduler {
         let timeout_at = outbox.account.transaction.runtime.uptime + REPLY_TIMEOUT;
         let loaded = self.get_loaded_flow(outbox.id);
         loaded.in_flight.pop_front();
+        loaded.unsent.record_verdict();
         loaded.window = (loaded.window + WINDOW_GROWTH).min(MAX_WINDOW);
         loaded.failure_count = 0;
         loaded.timeout_at = (!loaded.in_flight.is_empty()).then_some(timeout_at);

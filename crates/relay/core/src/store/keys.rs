@@ -183,7 +183,6 @@ pub(crate) fn build_counters_key(slot: u8) -> Key<SlotCounters> {
     Key::for_slot(slot, prefixes::slot::COUNTERS)
 }
 
-/// The row that takes the changes, modulo 2^64, of counters whose own row is unreadable.
 pub(crate) fn build_counter_deltas_key(slot: u8) -> Key<SlotCounters> {
     Key::for_slot(slot, prefixes::slot::COUNTER_DELTAS)
 }
@@ -196,6 +195,13 @@ pub(crate) fn build_entry_prefix(slot: u8) -> Key<AccountEntry> {
 pub(crate) fn parse_entry_key(key: &[u8]) -> Option<AccountId> {
     let (prefix, account) = key.split_last_chunk().filter(|(prefix, _)| prefix.len() == 2)?;
     (*prefix == *build_entry_prefix(prefix[0])).then_some(AccountId(*account))
+}
+
+/// Returns the copy and the table if `key` is that of an account's row.
+#[inline]
+pub(crate) fn parse_table_key(key: &[u8]) -> Option<(StorageId, Table)> {
+    let (storage, suffix) = key.split_first_chunk().filter(|(storage, _)| storage[1] >= 0x80)?;
+    Some((StorageId::from_bytes(*storage), Table::from_repr(*suffix.first()?)?))
 }
 
 pub(crate) fn build_entry_key(account: AccountId) -> Key<AccountEntry> {

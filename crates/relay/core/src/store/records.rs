@@ -6,7 +6,7 @@ use vireo_protocol::{CommittedRoute, RelayId, Release, Route, Signed, Timestamp}
 use super::{Header, Table};
 
 /// The totals of one slot.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub(crate) struct SlotCounters {
     pub next_storage_sequence: u64,
     pub account_count: u64,

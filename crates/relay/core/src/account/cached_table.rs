@@ -1,0 +1,137 @@
+//! The decoded rows of one table of a cached account.
+
+use std::any::Any;
+
+use smallvec::SmallVec;
+
+use crate::store::TABLE_PREFIX_BYTES;
+
+/// The bytes of a key after its table's prefix, padded with zeros.
+pub(super) type KeySuffix = [u8; 64];
+
+#[derive(Debug)]
+pub(super) struct CachedTable<T> {
+    /// One byte of the key of each row, so that a search reads one row.
+    tags: SmallVec<[u8; 16]>,
+    /// In no order. A value of none records that the row is absent.
+    rows: Vec<(KeySuffix, Option<T>)>,
+    /// Whether every other row is absent.
+    is_complete: bool,
+}
+
+/// The operations that need no value, and so not its type.
+pub(super) trait UntypedTable: Any {
+    fn delete_row(&mut self, suffix: &KeySuffix);
+
+    fn count_heap_bytes(&self) -> usize;
+}
+
+impl<T> Default for CachedTable<T> {
+    fn default() -> Self {
+        Self { tags: SmallVec::new(), rows: Vec::new(), is_complete: false }
+    }
+}
+
+impl<T> CachedTable<T> {
+    /// Returns none if the row is not cached, and `Some(None)` if it is absent.
+    pub fn get_row(&self, suffix: &KeySuffix) -> Option<Option<&T>> {
+        match self.find_index(suffix) {
+            Some(index) => Some(self.rows[index].1.as_ref()),
+            None => self.is_complete.then_some(None),
+        }
+    }
+
+    pub fn set_row(&mut self, suffix: &KeySuffix, value: Option<T>) {
+        match self.find_index(suffix) {
+            Some(index) if value.is_none() && self.is_complete => self.remove_index(index),
+            Some(index) => self.rows[index].1 = value,
+            None if value.is_none() && self.is_complete => {}
+            None => {
+                if self.rows.len() == MAX_ROW_COUNT {
+                    self.is_complete = false;
+                    let random_index = u16::from_le_bytes([suffix[2], suffix[3]]);
+                    self.remove_index(usize::from(random_index) % MAX_ROW_COUNT);
+                } else if self.rows.len() == self.rows.capacity() {
+                    // Most tables have a few rows, so doubling would waste a third of the cache.
+                    self.rows.reserve_exact(1 + self.rows.len() / 3);
+                }
+                self.tags.push(compute_tag(suffix));
+                self.rows.push((*suffix, value));
+            }
+        }
+    }
+
+    /// Replaces the content with `rows`, which are all that the stored table has.
+    pub fn set_all_rows(&mut self, rows: impl ExactSizeIterator<Item = (KeySuffix, T)>) {
+        debug_assert!(rows.len() <= MAX_ROW_COUNT);
+        self.rows = rows.map(|(suffix, value)| (suffix, Some(value))).collect();
+        self.tags = self.rows.iter().map(|(suffix, _)| compute_tag(suffix)).collect();
+        self.is_complete = true;
+    }
+
+    /// Returns the rows in no order, if all are cached.
+    pub fn iter_all_rows(&self) -> Option<impl Iterator<Item = (&KeySuffix, &T)>> {
+        let rows = self.rows.iter().filter_map(|(suffix, value)| Some((suffix, value.as_ref()?)));
+        self.is_complete.then_some(rows)
+    }
+
+    fn find_index(&self, suffix: &KeySuffix) -> Option<usize> {
+        memchr::memchr_iter(compute_tag(suffix), &self.tags)
+            .find(|&index| self.rows[index].0 == *suffix)
+    }
+
+    fn remove_index(&mut self, index: usize) {
+        self.tags.swap_remove(index);
+        self.rows.swap_remove(index);
+        if self.rows.len() <= self.rows.capacity() / 3 {
+            self.rows.shrink_to_fit();
+            self.tags.shrink_to_fit();
+        }
+    }
+}
+
+impl<T: 'static> UntypedTable for CachedTable<T> {
+    fn delete_row(&mut self, suffix: &KeySuffix) {
+        self.set_row(suffix, None);
+    }
+
+    fn count_heap_bytes(&self) -> usize {
+        self.rows.capacity() * (size_of::<(KeySuffix, Option<T>)>() + 1)
+    }
+}
+
+/// Panics if `key` is longer than that of a flow.
+pub(super) fn get_key_suffix(key: &[u8]) -> KeySuffix {
+    let (mut suffix, bytes) = ([0; 64], &key[TABLE_PREFIX_BYTES..]);
+    suffix[..bytes.len()].copy_from_slice(bytes);
+    suffix
+}
+
+/// Keys consist of public keys. Ones that are chosen to collide cost a comparison with each row.
+fn compute_tag(suffix: &KeySuffix) -> u8 {
+    suffix[1] ^ suffix[34]
+}
+
+/// For each table. Beyond it, a new row replaces another.
+pub(super) const MAX_ROW_COUNT: usize = 1024;
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn table_that_exceeds_its_bound_reports_no_stored_row_as_absent() {
+        let create_suffix = |index: usize| -> KeySuffix {
+            (index as u16).to_le_bytes().repeat(32).try_into().unwrap()
+        };
+        let mut table = CachedTable::default();
+        table.set_all_rows(std::iter::empty());
+        assert_eq!(table.get_row(&create_suffix(0)), Some(None));
+        let indexes = 0..2 * MAX_ROW_COUNT;
+        indexes.clone().for_each(|index| table.set_row(&create_suffix(index), Some(index)));
+        let rows = indexes.filter_map(|index| Some((index, table.get_row(&create_suffix(index))?)));
+        let cached_count = rows.inspect(|(index, row)| assert_eq!(*row, Some(index))).count();
+        assert_eq!(cached_count, MAX_ROW_COUNT);
+        assert!(table.iter_all_rows().is_none());
+    }
+}
