@@ -86,7 +86,7 @@ function renderStatus(status, metrics) {
     Connections: formatCount(status.connection_count),
     "Queued messages": formatSample(status.pending_message_count),
     Memory: formatBytes(metrics.get("vireo_process_resident_memory_bytes")),
-    Storage: formatBytes(status.storage_bytes),
+    Storage: formatBytes(status.storage_bytes + status.unflushed_bytes),
     "Free disk space": formatBytes(status.available_bytes),
     Mirror: status.mirror?.state ?? "none",
     "Mirror switches": formatCount(metrics.get("vireo_mirror_switches_total") ?? 0),

@@ -70,8 +70,11 @@ pub struct NodeStatus {
     pub connection_count: u64,
     /// The number of connections at which the node stops accepting.
     pub connection_limit: u64,
-    /// The size of the tables, and of the commits since the last checkpoint.
+    /// The size of the tables.
     pub storage_bytes: u64,
+    /// The size of the commits since the last checkpoint, which the tables lack.
+    #[serde(default)]
+    pub unflushed_bytes: u64,
     /// The free space on its file system.
     pub available_bytes: u64,
     /// Whether the free space suffices to accept messages.

@@ -27,7 +27,8 @@ impl crate::admin::Backend for Relay {
             pending_message_count: self.metrics.read_sample(&self.metrics.outbox_messages),
             connection_count: self.sessions.count_connections(),
             connection_limit: crate::api::get_connection_limit(&self.config.api) as u64,
-            storage_bytes: storage.disk_bytes + storage.unflushed_bytes,
+            storage_bytes: storage.disk_bytes,
+            unflushed_bytes: storage.unflushed_bytes,
             available_bytes: storage.available_bytes,
             has_disk_space: self.has_disk_space.load(Relaxed),
             // A repair from the mirror ends the damage, but the counter stays.
