@@ -11,7 +11,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
-use clap::{ArgGroup, Parser, Subcommand};
+use clap::{Parser, Subcommand};
 use tokio::process::Command;
 
 use crate::nats::{Nats, NatsOptions};
@@ -20,16 +20,15 @@ use crate::traffic::{Measurement, Traffic};
 use crate::vireo::Vireo;
 
 /// Finds the fastest configurations of NATS JetStream and Redis Streams, then times them and Vireo
-/// alternately.
+/// alternately. Without either, it times only Vireo.
 #[derive(Parser)]
-#[command(version, subcommand_negates_reqs = true)]
-#[command(group = ArgGroup::new("peers").required(true).multiple(true))]
+#[command(version)]
 struct Arguments {
     /// The NATS server, version 2.12 or later.
-    #[arg(long, value_name = "FILE", group = "peers")]
+    #[arg(long, value_name = "FILE")]
     nats_binary: Option<PathBuf>,
     /// The Redis server, version 8.6 or later, built with TLS.
-    #[arg(long, value_name = "FILE", group = "peers")]
+    #[arg(long, value_name = "FILE")]
     redis_binary: Option<PathBuf>,
     /// The Vireo binary; by default the one beside this program.
     #[arg(long, value_name = "FILE")]
