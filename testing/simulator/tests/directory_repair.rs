@@ -15,7 +15,8 @@ fn restores_keep_one_home_every_message_and_each_revocation() {
 #[test]
 fn removing_any_condition_gives_a_violation() {
     for &condition in RepairCondition::value_variants() {
-        let has_violation = (0..2000).any(|seed| {
+        let has_violation = (0..2000).into_par_iter().by_exponential_blocks().any(|seed: u32| {
+            let seed = u64::from(seed);
             run_repair_seed(seed, Some(condition)).is_err() && run_repair_seed(seed, None).is_ok()
         });
         assert!(has_violation, "no seed fails without {condition:?}");

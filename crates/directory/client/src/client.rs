@@ -65,6 +65,13 @@ pub enum DirectoryError {
     InvalidRecord(#[from] InvalidSignature),
 }
 
+impl DirectoryError {
+    /// Returns whether the leader has refused the request because it may lack decisions.
+    pub fn is_unconfirmed(&self) -> bool {
+        matches!(self, Self::Refused(error) if error.code == ErrorCode::Unavailable)
+    }
+}
+
 impl From<DirectoryError> for ApiError {
     fn from(error: DirectoryError) -> Self {
         Self::new(ErrorCode::Unavailable, error.to_string())
@@ -100,6 +107,11 @@ impl DirectoryClient {
     /// Makes each request to the leader present and extend the evidence of `witness`.
     pub fn with_witness(self, witness: Arc<Witness>) -> Self {
         Self { witness: Some(witness), ..self }
+    }
+
+    /// Returns the witness's newest receipt of the directory.
+    pub fn get_receipt(&self) -> Option<Signed<DirectoryReceipt>> {
+        self.witness.as_ref()?.get_receipt()
     }
 
     /// Adds node addresses that an earlier process learned.

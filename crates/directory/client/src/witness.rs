@@ -56,8 +56,12 @@ impl Witness {
     ) -> Result<Result<Response, ApiError>, DecodeError> {
         let CheckedResponse { result, receipt, snapshots, requested_report } = response;
         let result = decode(&result)?;
-        let is_own_operation =
-            matches!(result, Ok(Response::ApplyOperations(_) | Response::ApplyExportOperations(_)));
+        let is_own_operation = matches!(
+            result,
+            Ok(Response::ApplyOperations(_)
+                | Response::ApplyExportOperations(_)
+                | Response::AbortMoveTo(_))
+        );
         // The receipt of a start of the directory exposes a later start from the same disks.
         let term_id = self.get_receipt().map(|stored| stored.term_id);
         let has_decision = !snapshots.is_empty()

@@ -60,6 +60,11 @@ pub enum RequestError {
     )]
     Repairing,
     #[error(
+        "the directory may lack decisions about the account, and waits for other relays; its \
+         operator can run `vireo directory repair`"
+    )]
+    Unconfirmed,
+    #[error(
         "{0} may have accounts, because it has not reported them since the directory was restored. \
          Start it with a current release, or take it over. Only if its data is permanently lost or \
          not needed, repeat this command with --discard-accounts"
@@ -113,7 +118,9 @@ impl From<RequestError> for ApiError {
             | RequestError::SmallOrderId(_)
             | RequestError::ForeignDescriptor { .. } => ErrorCode::InvalidRequest,
             // The client repeats the request at another node.
-            RequestError::Read(_) | RequestError::Repairing => ErrorCode::Unavailable,
+            RequestError::Read(_) | RequestError::Repairing | RequestError::Unconfirmed => {
+                ErrorCode::Unavailable
+            }
             RequestError::LimitExceeded(error) => return error,
             RequestError::InvalidSignature(error) => return error.into(),
         };

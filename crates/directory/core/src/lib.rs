@@ -7,6 +7,7 @@
 mod claim_delay;
 mod closing;
 mod closures;
+mod continuity;
 mod deferred_routes;
 mod device_lists;
 mod error;

@@ -12,7 +12,7 @@ use crate::{RegisterConditions, RequestError, Transaction, apply_register_operat
 
 /// An operation whose cryptography is done.
 pub struct PreparedOperation {
-    operation: Verified<RegisterOperation>,
+    pub(crate) operation: Verified<RegisterOperation>,
     /// The operation's route as it would be committed. It is discarded if the condition fails.
     committed_route: Option<CommittedRoute>,
 }

@@ -329,14 +329,12 @@ fn start_waits_for_a_majority_of_the_relays_that_were_renewing_and_have_a_receip
                 let update = Some(ReceiptUpdate { receipt, expected: None });
                 directory.run_request(|transaction| transaction.renew_lease(caller, update));
             }
-            directory.run_request(|transaction| {
-                transaction.update_witnesses(|relay| relay != create_caller(4).relay)
-            });
+            directory.run_request(|transaction| transaction.update_witnesses());
         }
         directory.run_request(|transaction| transaction.start_history_check())
     };
     for (relay_count, second_count, expected_count) in
-        [(5, 1, 5), (0, 100, 5), (1, 29, 5), (1, 1, 1), (5, 1, 4)]
+        [(5, 1, 5), (0, 100, 5), (1, 29, 5), (1, 1, 1), (4, 1, 4)]
     {
         let check = run_seconds(&mut directory, relay_count, second_count);
         assert_eq!(check.list_missing_witnesses().len(), expected_count);

@@ -84,11 +84,9 @@ impl Transaction<'_> {
         CONFIRMED_TERM.write(self.state, &term);
     }
 
-    /// Makes the relays that renew and keep evidence the witnesses. Call it once a second.
-    pub fn update_witnesses(
-        &mut self,
-        keeps_evidence: impl Fn(RelayId) -> bool,
-    ) -> Result<(), RequestError> {
+    /// Makes the relays that renew the witnesses. Call it once a second, but not during a check:
+    /// the missing relays may hold the only evidence.
+    pub fn update_witnesses(&mut self) -> Result<(), RequestError> {
         let now = self.host.read_term_clock();
         // If no relay renews, it is the directory that is cut off or suspended.
         if !self.leader.renewal_times.keys().any(|&relay| self.is_renewing(relay)) {
@@ -97,8 +95,7 @@ impl Transaction<'_> {
         }
         for relay in self.list_started_relays()? {
             let key = SILENT_RELAYS.join(&relay.0);
-            let renewal_time =
-                self.leader.renewal_times.get(&relay).filter(|_| keeps_evidence(relay));
+            let renewal_time = self.leader.renewal_times.get(&relay);
             let has_renewed = renewal_time.is_some_and(|&time| now < time + WITNESS_TIMEOUT);
             match key.read(self.state)? {
                 Some(()) if has_renewed => key.delete(self.state),

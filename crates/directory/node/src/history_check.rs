@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use tokio::time::{Instant, sleep};
 use vireo_directory_core::{
-    Caller, HistoryCheck, RELAY_CONTACT_TIMEOUT, Transaction, read_confirmed_term, read_repair,
+    Caller, HistoryCheck, RELAY_CONTACT_TIMEOUT, read_confirmed_term, read_repair,
 };
 use vireo_protocol::directory::{ConfirmHistory, ListMissingWitnesses, RepairStage};
 use vireo_protocol::{ApiError, RelayId};
@@ -85,12 +85,12 @@ impl Service {
         let update_witnesses = async {
             loop {
                 sleep(WITNESS_UPDATE_INTERVAL).await;
-                let relays = self.witnesses.list_relays();
-                let update = move |transaction: &mut Transaction| {
-                    transaction.update_witnesses(|relay| relays.contains(&relay))
-                };
-                // It fails on a follower.
-                let _ = self.run_on_leader(Lazy, update).await;
+                if !self.are_decisions_suspended() {
+                    // It fails if the term has just ended.
+                    let _ = self
+                        .run_on_leader(Lazy, |transaction| transaction.update_witnesses())
+                        .await;
+                }
             }
         };
         let share_confirmation = async {
@@ -162,9 +162,9 @@ impl Service {
 }
 
 /// Why a directory whose nodes have all started again decides nothing.
-pub const MISSING_WITNESSES_DETAIL: &str = "all nodes of the directory have restarted, and it decides \
-    nothing until a majority of the relays has shown that its data is current; its operator can run \
-    `vireo directory repair`";
+pub const MISSING_WITNESSES_DETAIL: &str = "all nodes of the directory have restarted, and until a \
+    majority of the relays has shown that its data is current, it only extends leases and decides \
+    moves between running relays; its operator can run `vireo directory repair`";
 const MONITOR_INTERVAL: Duration = Duration::from_millis(100);
 const WITNESS_UPDATE_INTERVAL: Duration = Duration::from_secs(1);
 const POLL_INTERVAL: Duration = Duration::from_millis(20);

@@ -1,6 +1,6 @@
 //! Checks the receipts that relays present, signs their evidence, and runs repairs and backups.
 
-use std::collections::{HashMap, HashSet};
+use std::collections::HashMap;
 use std::convert::Infallible;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
@@ -15,7 +15,7 @@ use vireo_directory_core::{
 use vireo_protocol::directory::*;
 use vireo_protocol::{ApiError, ErrorCode, RelayId, Signed, Verify, decode, encode};
 use vireo_replication::{Bootstrap, ReplicationError, read_bootstrap_request};
-use vireo_storage::Urgency::Immediate;
+use vireo_storage::Urgency::{Immediate, Lazy};
 use vireo_storage::{Reader, read_checked_file, write_checked_file};
 
 use crate::leader::LeaderHandle;
@@ -28,13 +28,6 @@ pub(crate) struct Witnesses {
     /// The time of each relay's last lease renewal, and the highest snapshot that it then held.
     renewals: Mutex<HashMap<RelayId, (Instant, u64)>>,
     signed_snapshots: Mutex<HashMap<RelayId, Signed<RelaySnapshot>>>,
-}
-
-impl Witnesses {
-    /// Returns the relays that have renewed with evidence.
-    pub fn list_relays(&self) -> HashSet<RelayId> {
-        self.renewals.lock().keys().copied().collect()
-    }
 }
 
 /// Keeps the fact of a forced bootstrap beyond its request, which the replica deletes.
@@ -111,11 +104,6 @@ impl Service {
         }
         if request.needs_current_history() {
             self.get_leader()?;
-            // Only a relay of a release without evidence sends these unchecked. It is a witness only
-            // in the store of an earlier release, and must not make the majority impossible.
-            if matches!(request, Request::RenewLease(_) | Request::MirrorOperation(_)) {
-                self.record_witness_request(caller.relay, true);
-            }
             self.admit_request(&request).await?;
         }
         self.dispatch_request(caller, request).await
@@ -136,7 +124,7 @@ impl Service {
                 .await?;
         }
         self.record_witness_request(caller.relay, checked.receipt.is_some());
-        let is_renewal = matches!(request, Request::RenewLease(_));
+        let is_renewal = matches!(request, Request::RenewLease(_) | Request::ExtendLease(_));
         let needs_snapshots = is_renewal
             || matches!(
                 request,
@@ -150,7 +138,9 @@ impl Service {
                 Err(error) if error.code == ErrorCode::Unavailable => return Err(error),
                 result => result,
             },
-            Err(error) => Err(error),
+            Err(error) => {
+                self.handle_unconfirmed_request(caller, request).await.unwrap_or(Err(error))
+            }
         };
         let (after, mut snapshots) = (checked.snapshot_sequence, Vec::new());
         if needs_snapshots && result.is_ok() && self.is_federation_member(caller.relay.0) {
@@ -172,6 +162,45 @@ impl Service {
             requested_report: self
                 .read_applied(|reader| read_requested_report(reader, caller.relay))?,
         })
+    }
+
+    /// Returns `None` unless the request can succeed although the directory may lack decisions.
+    async fn handle_unconfirmed_request(
+        &self,
+        caller: Caller,
+        request: Request,
+    ) -> Option<Result<Response, ApiError>> {
+        Some(match request {
+            Request::ApplyOperations(request) => {
+                let apply = |transaction: &mut Transaction, relay, operations| {
+                    transaction.apply_unconfirmed_operations(relay, operations)
+                };
+                self.run_operations(caller.relay, request, apply)
+                    .await
+                    .map(Response::ApplyOperations)
+            }
+            Request::ProbePeerPort(_) => self.dispatch_request(caller, request).await,
+            _ => return None,
+        })
+    }
+
+    pub async fn extend_lease(
+        &self,
+        caller: Caller,
+        request: ExtendLease,
+    ) -> Result<Option<Renewal>, ApiError> {
+        self.run_on_leader(Lazy, move |transaction| transaction.extend_lease(caller, request)).await
+    }
+
+    pub async fn abort_move_to(
+        &self,
+        caller: Caller,
+        request: AbortMoveTo,
+    ) -> Result<OperationResult, ApiError> {
+        self.run_on_leader(Immediate, move |transaction| {
+            transaction.abort_move_to(caller.relay, request)
+        })
+        .await
     }
 
     async fn admit_request(&self, request: &Request) -> Result<(), ApiError> {

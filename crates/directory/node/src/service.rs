@@ -6,13 +6,14 @@ use std::sync::Arc;
 use parking_lot::Mutex;
 use tokio::sync::Semaphore;
 use vireo_directory_core::{
-    Caller, RequestError, Transaction, prepare_operations, queries, read_closure, read_device_list,
+    Caller, PreparedOperation, RequestError, Transaction, prepare_operations, queries,
+    read_closure, read_device_list,
 };
 use vireo_protocol::directory::*;
 use vireo_protocol::mirror::MirrorRegister;
 use vireo_protocol::{
-    AccountClosure, ApiError, CommittedRoute, DeviceList, ErrorCode, RelayDescriptor, RelayId,
-    SecretKey, Signed, Timestamp, Verify,
+    AccountClosure, ApiError, CommittedRoute, DeviceList, ErrorCode, InvalidSignature,
+    RelayDescriptor, RelayId, SecretKey, Signed, Timestamp, Verify,
 };
 use vireo_replication::{Member, Replica, ReplicationError, Role};
 use vireo_storage::{Reader, Urgency};
@@ -175,6 +176,8 @@ impl Service {
             SkipReports => skip_reports,
             ListMissingWitnesses => list_missing_witnesses,
             ConfirmHistory => confirm_history,
+            ExtendLease => extend_lease,
+            AbortMoveTo => abort_move_to,
             WriteBackup => write_backup,
             ReportLiveness => report_liveness,
             SetExportConsent => set_export_consent,
@@ -343,8 +346,21 @@ impl Service {
 
     async fn apply_operations(
         &self,
-        Caller { relay, .. }: Caller,
+        caller: Caller,
+        request: ApplyOperations,
+    ) -> Result<Vec<OperationResult>, ApiError> {
+        self.run_operations(caller.relay, request, |transaction, relay, operations| {
+            transaction.apply_operations(relay, operations)
+        })
+        .await
+    }
+
+    /// Does the signature work of `operations`, and passes them to `apply` on the leader.
+    pub async fn run_operations(
+        &self,
+        relay: RelayId,
         ApplyOperations(operations): ApplyOperations,
+        apply: OperationHandler,
     ) -> Result<Vec<OperationResult>, ApiError> {
         ApiError::check_limit("operation count", operations.len(), MAX_OPERATION_COUNT)?;
         self.get_leader()?;
@@ -358,7 +374,7 @@ impl Service {
         let prepare = move || prepare_operations(&key, operations);
         let operations = run_work(operation_count, &self.compute_permits, prepare).await?;
         self.run_on_leader(Urgency::Immediate, move |transaction| {
-            transaction.apply_operations(relay, operations)
+            apply(transaction, relay, operations)
         })
         .await
     }
@@ -546,6 +562,12 @@ impl Service {
             .ok_or_else(|| create_unavailable_error("the node is not the leader"))
     }
 }
+
+type OperationHandler = fn(
+    &mut Transaction,
+    RelayId,
+    Vec<Result<PreparedOperation, InvalidSignature>>,
+) -> Result<Vec<OperationResult>, RequestError>;
 
 /// Runs a large request on a thread of its own, and a small one in place: on a busy machine the two
 /// thread switches take longer than the work, and would hold a permit meanwhile.

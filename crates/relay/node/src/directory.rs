@@ -2,12 +2,13 @@
 
 use std::sync::Arc;
 
+use futures_util::future::join_all;
 use futures_util::{StreamExt, stream};
 use tokio::sync::mpsc::{Receiver, Sender, channel};
-use vireo_core::{Input, LookupResult, REFRESH_LOOKUP_ID, get_partition_index};
-use vireo_protocol::directory::{Consistency, MAX_OPERATION_COUNT};
+use vireo_core::{AdminQuery, Input, LookupResult, REFRESH_LOOKUP_ID, get_partition_index};
+use vireo_protocol::directory::{AbortMoveTo, Consistency, MAX_OPERATION_COUNT};
 use vireo_protocol::limits::MAX_LOOKUP_ACCOUNTS;
-use vireo_protocol::{AccountId, RegisterOperation};
+use vireo_protocol::{AccountId, ErrorCode, RegisterOperation};
 
 use crate::Leader;
 use crate::partition::Completion;
@@ -83,9 +84,13 @@ impl Leader {
                 return tracing::warn!(%error, "registrations and moves wait for the directory");
             }
         };
+        let mut aborts = Vec::new();
         for (operation, result) in operations.iter().zip(results) {
             let account = operation.account();
             match result {
+                Err(error) if error.code == ErrorCode::Unavailable => {
+                    aborts.push(self.abort_move_to_destination(*operation))
+                }
                 Ok(register) => {
                     self.send_input(Input::Register { account, register }, Completion::None)
                 }
@@ -94,6 +99,23 @@ impl Leader {
                 }
             }
         }
+        join_all(aborts).await;
+    }
+
+    /// Repeats an `AbortMove` that the directory has refused because it may lack the move's commit.
+    /// The partition repeats any operation that stays unanswered.
+    async fn abort_move_to_destination(&self, operation: RegisterOperation) -> Option<()> {
+        let RegisterOperation::AbortMove { account, rank, fence_epoch } = operation else {
+            return None;
+        };
+        let index = get_partition_index(account, self.input_queues.len());
+        let answer = self.query_partition(index, AdminQuery::GetAccount(account)).await.ok()?;
+        // A later fence has a higher epoch, in which this request has no effect.
+        let destination = answer.into_accounts().ok()?.pop()?.fence_destination?;
+        let request = AbortMoveTo { account, rank, fence_epoch, destination };
+        let register = self.relay.directory.execute_request(request).await.ok()?.ok()?;
+        self.send_input(Input::Register { account, register }, Completion::None);
+        Some(())
     }
 }
 

@@ -6,7 +6,7 @@ use rand::Rng;
 use rand::seq::{IndexedRandom, IteratorRandom};
 use vireo_core::{AdminQuery, Config, Input, LinkState, RuntimeStatus};
 use vireo_directory_core::queries;
-use vireo_protocol::directory::{ReceiptUpdate, RenewLease};
+use vireo_protocol::directory::{ReceiptUpdate, RenewLease, Renewal};
 use vireo_protocol::mirror::{
     LogPosition, MirrorAddress, MirrorKind, MirrorOperation, Segment, SegmentId, SegmentMirror,
 };
@@ -127,31 +127,33 @@ impl World {
             self.run_transaction(|transaction| transaction.report_liveness(create_relay_id(0)));
         }
         for index in usize::from(self.is_silent || self.is_sealed || self.is_stalled)..RELAY_COUNT {
-            if self.stopped_relay == Some(index)
-                || self.admit_request(index, RenewLease(None)).is_none()
-            {
+            if self.stopped_relay == Some(index) {
+                continue;
+            } else if self.admit_request(index, RenewLease(None)).is_none() {
+                self.extend_lease(index);
                 continue;
             }
-            let receipt = Receipt { relay: create_relay_id(index), boot_id: 1, durable_index: 0 };
-            let update = Some(ReceiptUpdate { receipt: sign_record(receipt), expected: None });
             let renewal = self.run_transaction(|transaction| {
-                transaction.renew_lease(create_caller(index), update)
+                transaction.renew_lease(create_caller(index), Some(create_receipt_update(index)))
             });
-            let renewal = renewal.expect("the relay is admitted");
-            self.receive_evidence(index);
-            renewal
-                .claims
-                .into_iter()
-                .for_each(|claim| self.run_node(index, Some(Input::Claim(claim))));
-            if let Some(lease_ms) = renewal.lease_ms {
-                self.lease_ends[index] = self.time + Duration::from_millis(lease_ms);
-            }
+            self.handle_renewal(index, renewal.expect("the relay is admitted"));
         }
-        if !self.is_repairing() {
+        if !self.is_repairing() && !self.repair.is_unconfirmed {
             self.run_transaction(|transaction| transaction.check_silence(TICK, TICK));
         }
         self.has_needless_takeover |= is_running && self.read_takeover().exporter.is_some();
         (0..=EXPORT).for_each(|index| self.run_node(index, None));
+    }
+
+    pub fn handle_renewal(&mut self, index: usize, renewal: Renewal) {
+        self.receive_evidence(index);
+        renewal
+            .claims
+            .into_iter()
+            .for_each(|claim| self.run_node(index, Some(Input::Claim(claim))));
+        if let Some(lease_ms) = renewal.lease_ms {
+            self.lease_ends[index] = self.time + Duration::from_millis(lease_ms);
+        }
     }
 
     /// Returns the request for a move to `relay`, or at random for the last account's recovery.
@@ -353,6 +355,11 @@ impl World {
         self.deliver_packet(packet);
         Some(())
     }
+}
+
+pub(super) fn create_receipt_update(index: usize) -> ReceiptUpdate {
+    let receipt = Receipt { relay: create_relay_id(index), boot_id: 1, durable_index: 0 };
+    ReceiptUpdate { receipt: sign_record(receipt), expected: None }
 }
 
 const TICK: Duration = Duration::from_secs(1);

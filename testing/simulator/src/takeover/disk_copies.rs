@@ -19,7 +19,7 @@ pub(super) fn run_seed(seed: u64, without: Option<RepairCondition>) -> Result<()
         world.stopped_relay = Some(world.random.random_range(1..=RELAY_COUNT));
         for _ in 0..world.random.random_range(1..60) {
             world.advance_time();
-            world.run_transaction(|transaction| transaction.update_witnesses(|_| true));
+            world.run_transaction(|transaction| transaction.update_witnesses());
         }
     }
     let copy = world.directory_state.clone();

@@ -13,6 +13,7 @@ mod lost_rows;
 mod repair;
 mod skipped_home;
 mod stopped_destination;
+mod unconfirmed_history;
 mod world;
 
 use rand::seq::IndexedRandom;

@@ -86,6 +86,16 @@ pub enum RepairCondition {
     ExemptCompleteTakeovers,
     /// A fence waits while the report of its destination has a deferred route.
     HoldFencesForDeferredRoutes,
+    /// A directory that may lack decisions extends only a lease that is still valid.
+    ExtendValidLeases,
+    /// Only a relay that has committed since that directory's start extends its lease.
+    CommitBeforeExtension,
+    /// That directory decides an account only if its home is continuous.
+    ContinuousHome,
+    /// It aborts a move only if the destination is continuous.
+    ContinuousDestination,
+    /// It decides the moves between continuous relays.
+    DecideContinuousMoves,
 }
 
 /// Runs the walk of `seed`, completes any repair, and checks that every account is served with all
@@ -115,6 +125,7 @@ pub fn run_repair_seed(seed: u64, without: Option<RepairCondition>) -> Result<()
     super::skipped_home::run_seed(seed, without)?;
     super::late_changes::run_seed(seed, without)?;
     super::lost_rows::run_seed(seed, without)?;
+    super::unconfirmed_history::run_seed(seed, without)?;
     super::disk_copies::run_seed(seed, without)
 }
 
@@ -123,6 +134,10 @@ pub(super) struct RepairState {
     pub without: Option<RepairCondition>,
     pub evidence: [DirectoryEvidence; HOSTILE + 1],
     pub backups: Vec<MemoryState>,
+    /// The relays that run, but do not reach the directory.
+    pub is_cut_off: [bool; RELAY_COUNT],
+    /// All nodes of the directory have restarted, and too few witnesses have reached it.
+    pub is_unconfirmed: bool,
     old_evidence: Vec<DirectoryEvidence>,
     old_routes: Vec<CommittedRoute>,
     /// The hostile relay's, as the federation's operator has last set it.
@@ -162,8 +177,10 @@ impl World {
         index: usize,
         request: impl Into<Request>,
     ) -> Option<()> {
-        let receipt = self.repair.evidence[if index == EXPORT { EXPORTER } else { index }].receipt;
-        self.present_receipt(receipt);
+        let index = if index == EXPORT { EXPORTER } else { index };
+        (!self.repair.is_cut_off[index]).then_some(())?;
+        self.present_receipt(self.repair.evidence[index].receipt);
+        (!self.repair.is_unconfirmed).then_some(())?;
         let result = check_request(&mut self.directory_state, &request.into());
         (result.is_ok() || self.omits(RepairCondition::SuspendDecisions)).then_some(())
     }
@@ -450,7 +467,7 @@ impl World {
     }
 
     /// The registers are old during a repair, so this compares only the relays.
-    fn check_exclusive_service(&mut self) -> Result<(), String> {
+    pub(super) fn check_exclusive_service(&mut self) -> Result<(), String> {
         for account in (0..ACCOUNT_COUNT).map(create_account_id) {
             let mut homes = Vec::from_iter(0..RELAY_COUNT);
             homes.retain(|&index| {

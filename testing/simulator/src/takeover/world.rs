@@ -203,9 +203,11 @@ impl World {
                 self.run_node(target, Some(input));
             }
             Packet::Operation { node, term, export, operation } => {
-                if self.admit_request(node, ApplyOperations(Vec::new())).is_some()
-                    && let Some(register) = self.apply_operation(node, export, operation)
-                {
+                let register = match self.admit_request(node, ApplyOperations(Vec::new())) {
+                    Some(()) => self.apply_operation(node, export, operation),
+                    None => self.apply_unconfirmed_operation(node, operation),
+                };
+                if let Some(register) = register {
                     let input =
                         Input::Register { account: operation.account(), register: Some(register) };
                     let receipt = Some(self.issue_receipt());

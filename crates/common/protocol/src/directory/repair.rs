@@ -5,7 +5,10 @@ use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Blob, CommittedRoute, FederationId, Receipt, RelayId, Signable, Signed};
+use super::ReceiptUpdate;
+use crate::{
+    AccountId, Blob, CommittedRoute, FederationId, Receipt, RelayId, RouteRank, Signable, Signed,
+};
 
 /// Maximum number of routes in one [`RestoreRoutes`], which fits the request size of any client.
 pub const MAX_RESTORED_ROUTE_COUNT: usize = 256;
@@ -233,6 +236,35 @@ pub struct ListMissingWitnesses;
 /// From an administrator: ends that wait, because the nodes' disks are current.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ConfirmHistory;
+
+/// From a relay, if the directory refuses its renewal because decisions may be lost. Answered with
+/// `None` unless the directory extends the lease.
+///
+/// The caller has got a receipt of `term_id`, has then made the commit of `update`, and has then
+/// found its lease valid. So no lost decision has taken it over or recovered one of its accounts.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ExtendLease {
+    /// The [`DirectoryReceipt::term_id`] of the caller's newest receipt.
+    pub term_id: u64,
+    /// As in [`RenewLease`](super::RenewLease).
+    pub update: ReceiptUpdate,
+    /// Whether that receipt covers every answer that any process of the relay has got.
+    pub has_all_receipts: bool,
+}
+
+/// From a home, if the directory refuses an `AbortMove` because decisions may be lost: the same
+/// operation, with the only relay that can have committed the move.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct AbortMoveTo {
+    /// The fenced account.
+    pub account: AccountId,
+    /// The rank of its route.
+    pub rank: RouteRank,
+    /// The epoch of the fence.
+    pub fence_epoch: u64,
+    /// The relay that may hold the release.
+    pub destination: RelayId,
+}
 
 /// From an administrator: copies the answering node's store on its own machine.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

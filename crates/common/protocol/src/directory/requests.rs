@@ -115,6 +115,8 @@ define_requests! {
     ListUnreportedRelays -> UnreportedRelays,
     ReportLeaseGap -> (),
     ListSkippedRelays -> Option<Vec<RelayId>>,
+    ExtendLease -> Option<Renewal>,
+    AbortMoveTo -> OperationResult,
 }
 
 impl Request {
@@ -131,6 +133,8 @@ impl Request {
                     | Self::SkipReports(_)
                     | Self::ListMissingWitnesses(_)
                     | Self::ConfirmHistory(_)
+                    | Self::ExtendLease(_)
+                    | Self::AbortMoveTo(_)
                     | Self::RemoveMember(_)
                     | Self::ReplaceMemberKey(_)
             )

@@ -184,6 +184,9 @@ impl QueryHandler<'_> {
             is_export_advancing: entry.hosting.is_some_and(|hosting| {
                 self.transfers.is_export_advancing(hosting.storage, self.transaction.runtime.uptime)
             }),
+            fence_destination: entry
+                .hosting
+                .and_then(|hosting| self.transfers.get_fence_destination(hosting.storage)),
             timeline_bytes: header.timeline_bytes,
             pending_message_count: header.outbox_count,
             flow_record_count: header.flow_record_count,
@@ -204,6 +207,7 @@ impl QueryHandler<'_> {
             account,
             state: AccountState::Damaged,
             is_export_advancing: false,
+            fence_destination: None,
             route: None,
             progress: None,
             timeline_bytes: 0,

@@ -182,6 +182,9 @@ pub struct AccountSummary {
     /// Whether a destination is fetching a copy of several chunks.
     #[serde(skip)]
     pub is_export_advancing: bool,
+    /// The relay that may hold a release, unless a restart has lost the export.
+    #[serde(skip)]
+    pub fence_destination: Option<RelayId>,
     /// The size of its retained timeline entries.
     pub timeline_bytes: u64,
     /// The number of its unresolved messages.

@@ -79,6 +79,10 @@ impl Export {
 
     /// Returns whether the destination is still fetching the chunks of the scan. One that refuses
     /// the account fetches the first chunk after each offer.
+    pub fn get_fence_destination(&self) -> Option<RelayId> {
+        self.fenced_at.map(|_| self.pull.route.home)
+    }
+
     pub fn is_advancing(&self, uptime: Duration) -> bool {
         self.pull.chunk_index > 0
             && self.cursor.is_some()
@@ -229,8 +233,7 @@ impl PlacementHandler<'_> {
 
     /// Returns the relay that may hold a release, unless a restart has lost the export.
     pub(super) fn get_fence_destination(&self) -> Option<RelayId> {
-        let export = self.export.as_ref().filter(|export| export.fenced_at.is_some());
-        export.map(|export| export.pull.route.home)
+        self.export.as_ref()?.get_fence_destination()
     }
 
     /// A fence whose export a restart has lost counts as timed out.

@@ -14,7 +14,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use bytes::Bytes;
-use vireo_protocol::{AccountId, PlacementStatus, Route};
+use vireo_protocol::{AccountId, PlacementStatus, RelayId, Route};
 use vireo_state::ReadError;
 
 pub(crate) use self::copy::delete_copy;
@@ -136,6 +136,10 @@ impl Transfers {
 
     pub fn is_export_advancing(&self, storage: StorageId, uptime: Duration) -> bool {
         self.exports.get(&storage).is_some_and(|export| export.is_advancing(uptime))
+    }
+
+    pub fn get_fence_destination(&self, storage: StorageId) -> Option<RelayId> {
+        self.exports.get(&storage)?.get_fence_destination()
     }
 
     pub fn iter_exported_accounts(&self) -> impl Iterator<Item = AccountId> {

@@ -241,18 +241,21 @@ impl Lease {
     /// Gives the directory a receipt for every commit so far, so that any older copy of the data
     /// directory is refused. Call it after the partitions have stopped and before the replica does.
     pub async fn publish_final_receipt(&self) {
-        let (reply, receipt) = oneshot::channel();
-        if let Some(requests) = &*self.0.receipt_requests.lock() {
-            // The queue is closed on a follower.
-            let _ = requests.try_send(reply);
-        }
         let publish_receipt = async {
-            let receipt = receipt.await.ok().filter(|_| self.is_valid())?;
+            let receipt = self.commit_receipt().await.filter(|_| self.is_valid())?;
             self.0.directory.renew_lease(Some(ReceiptUpdate { receipt, expected: None })).await.ok()
         };
         if timeout(FINAL_RECEIPT_TIMEOUT, publish_receipt).await.is_err() {
             tracing::warn!("the directory did not confirm the final receipt");
         }
+    }
+
+    /// Returns the receipt of a commit that starts after this call, or `None` on a follower.
+    async fn commit_receipt(&self) -> Option<Signed<Receipt>> {
+        let (reply, receipt) = oneshot::channel();
+        let requests = self.0.receipt_requests.lock().clone()?;
+        requests.send(reply).await.ok()?;
+        receipt.await.ok()
     }
 
     async fn run_term<F: Future<Output = bool>>(

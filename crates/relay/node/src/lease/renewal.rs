@@ -3,7 +3,7 @@
 use tokio::time::sleep;
 use vireo_directory_client::DirectoryError;
 use vireo_lease::{LeaseError, LeaseGrant, RenewalAction, RenewalRequest};
-use vireo_protocol::directory::ReportRollback;
+use vireo_protocol::directory::{ExtendLease, Renewal, ReportRollback};
 use vireo_protocol::{ErrorCode, Receipt, Route, Signed};
 
 use super::{Lease, RENEWAL_INTERVAL, Shared};
@@ -17,10 +17,21 @@ impl Lease {
         let mut receipts = self.0.receipt.subscribe();
         receipts.mark_changed();
         self.0.holder.write().start_term();
+        // An earlier term or process may have learned of decisions that no stored receipt covers.
+        let mut has_all_receipts = false;
         while receipts.changed().await.is_ok() {
             let Some(receipt) = *receipts.borrow_and_update() else { continue };
             let request = self.0.holder.read().create_request(receipt, &self.0.host);
-            match self.request_renewal(request).await? {
+            let mut action = self.request_renewal(request).await?;
+            match self.get_last_error() {
+                None => has_all_receipts = true,
+                Some(error) if error.is_unconfirmed() => {
+                    action = self.request_extension(has_all_receipts).await?;
+                    receipts.mark_unchanged();
+                }
+                Some(_) => {}
+            }
+            match action {
                 RenewalAction::Wait => {}
                 RenewalAction::RenewNow => receipts.mark_changed(),
                 RenewalAction::ConfirmRollback(evidence) => self.add_evidence(evidence),
@@ -92,20 +103,48 @@ impl Lease {
         result.map(|boot_ids| holder.write().handle_withdrawn_boots(boot_ids)).is_ok()
     }
 
+    /// Makes the checks of [`ExtendLease`] in their order, and sends it.
+    async fn request_extension(&self, has_all_receipts: bool) -> Result<RenewalAction, LeaseError> {
+        let Shared { host, directory, holder, .. } = &*self.0;
+        let term_id = directory.get_receipt().map(|receipt| receipt.term_id);
+        let receipt = self.commit_receipt().await.filter(|_| self.is_valid());
+        let Some((term_id, receipt)) = term_id.zip(receipt) else { return Ok(RenewalAction::Wait) };
+        let request = holder.read().create_request(receipt, host);
+        let update = request.update.expect("a leader's request has a receipt");
+        match directory.execute_request(ExtendLease { term_id, update, has_all_receipts }).await {
+            Ok(Some(renewal)) => self.handle_renewal(request, renewal),
+            // A directory of release ae6e30d does not know the request.
+            Ok(None) | Err(_) => Ok(RenewalAction::Wait),
+        }
+    }
+
+    fn handle_renewal(
+        &self,
+        request: RenewalRequest,
+        renewal: Renewal,
+    ) -> Result<RenewalAction, LeaseError> {
+        let Shared { host, replica, holder, clock, .. } = &*self.0;
+        // A follower might never reach the newest receipt of a leader on its machine.
+        if request.update.is_some() {
+            self.load_local_receipts();
+        }
+        holder.write().handle_renewal(
+            request,
+            renewal,
+            &mut replica.database().reader(),
+            clock,
+            host,
+        )
+    }
+
     async fn request_renewal(&self, request: RenewalRequest) -> Result<RenewalAction, LeaseError> {
-        let Shared { host, directory, replica, holder, clock, .. } = &*self.0;
-        let result = directory.renew_lease(request.update).await;
+        let result = self.0.directory.renew_lease(request.update).await;
         self.record_renewal_error(result.as_ref().err());
         match result {
             Ok(renewal) => {
-                // A follower might never reach the newest receipt of a leader on its machine.
-                if request.update.is_some() {
-                    self.load_local_receipts();
-                }
                 self.0.descriptor_version.send_replace(renewal.descriptor_version);
                 self.0.takeovers.send_replace(renewal.takeovers.clone());
-                let mut reader = replica.database().reader();
-                holder.write().handle_renewal(request, renewal, &mut reader, clock, host)
+                self.handle_renewal(request, renewal)
             }
             Err(DirectoryError::Refused(error)) if error.code == ErrorCode::Unauthorized => {
                 Err(LeaseError::Decommissioned)

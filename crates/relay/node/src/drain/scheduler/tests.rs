@@ -182,6 +182,7 @@ fn create_page(account_count: u16, homes: &[u8], timeline_bytes: u64) -> Vec<Acc
             account,
             state: AccountState::Active,
             is_export_advancing: false,
+            fence_destination: None,
             damage: None,
             route: Some(route),
             progress: None,

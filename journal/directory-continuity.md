@@ -1,0 +1,26 @@
+# Deciding while the directory may lack decisions
+
+**Problem.** After a restart of all nodes, the directory waited for the receipts of a majority of the relays. With two of four relays down, an account that was
+fenced between the other two got no mail for as long as the test ran (75 s), against the 60 s of promise 5. Leases were not renewed either, so all relays would have stopped 24 h later.
+
+| Option | Result |
+|---|---|
+| Drop the wait | Old disks decide, which is the bug that the wait had fixed. |
+| Trust each node's restart record | Covers a restart of the processes, but not a reboot, which is the likely way for all nodes to stop. |
+| Let the source end its fence without the directory | Two homes if the commit was stored and its answer lost (`unfence-on-timeout`). |
+| Decide only what no missing relay can know more about | Chosen |
+
+**The rule.** A lost decision about an account is a recovery, a takeover or a move. A valid lease excludes the first, a commit the second, and the receipts of both homes the third.
+The directory cannot check the first two: it has no clock that spans its reboot, and no access to the mirrors. So the relay states them in `ExtendLease`, after it has seen a receipt of the new term.
+The order matters: a statement that was made before the term began could have been overtaken by the lost history.
+
+`AbortMove` does not name the destination, and the directory never learns it before the commit. The source therefore repeats a refused abort as `AbortMoveTo`.
+The destination is in the source's memory only, so a source that has restarted waits for the majority as before.
+
+**Found while writing it.** Extensions count as renewals. The directory would have marked the missing relays as silent after 30 s, and its next restart would have accepted a majority of the others.
+The witnesses now stay fixed while decisions are suspended.
+
+**What it gives up.** Two starts from the same disks no longer share a witness if the first never got its majority. The second can then miss a move until either home reaches it.
+No design can avoid that: promise 5 requires the first start to decide with two relays, and nobody else knows what it decided.
+
+**Checks.** `vireo-sim directory-repairs` restarts from current and old disks, with five mutants. `directory-restart-blocks-moves` runs the case on real processes.
