@@ -27,6 +27,19 @@ async fn home_that_renews_without_acknowledging_delays_a_claim_by_one_lease() {
 }
 
 #[tokio::test]
+async fn claim_waits_for_a_home_and_a_leader_whose_clocks_are_slewed_apart() {
+    let (_federation, home, claimant, claim) = start_with_claim(LEASE_DURATION).await;
+    // The wait for the leases of earlier leaders must not hide a short margin.
+    tokio::time::sleep(LEASE_DURATION / 2).await;
+    let request_time = Instant::now();
+    let lease_ms = home.client.renew_lease(None).await.unwrap().lease_ms.unwrap();
+    wait_until(async || submit_claim(&claimant, claim).await).await;
+    // chrony's default: the leader's clock is 1/12 fast, and the home's 1/12 slow.
+    let home_elapsed = request_time.elapsed() * 11 / 13;
+    assert!(home_elapsed >= Duration::from_millis(lease_ms), "the home counts {home_elapsed:?}");
+}
+
+#[tokio::test]
 async fn only_the_acknowledgement_of_the_home_commits_a_claim_early() {
     let (_federation, home, claimant, claim) = start_with_claim(Duration::from_hours(24)).await;
     home.client.renew_lease(None).await.unwrap();

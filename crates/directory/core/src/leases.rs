@@ -190,9 +190,10 @@ impl Transaction<'_> {
     }
 }
 
-/// Allows for a relay's clock that runs up to 1% slower than the leader's.
+/// Linux lets a time daemon slew the monotonic clocks by up to 10%, and chrony uses 8.3%. If the
+/// leader's runs that much fast and the relay's that much slow, a lease lasts 22.3% longer.
 fn add_drift_margin(lease_ms: u64) -> u64 {
-    lease_ms + lease_ms.div_ceil(99)
+    lease_ms + lease_ms.div_ceil(4)
 }
 
 /// Claims in one renewal. A relay with more acknowledges these first.
