@@ -74,6 +74,11 @@ groups:
         labels: { severity: critical }
         annotations:
           summary: Stored data has failed a checksum. Run `vireo admin doctor`.
+      - alert: VireoDirectoryClockWrong
+        expr: abs(vireo_directory_clock_offset_seconds) > 60
+        labels: { severity: warning }
+        annotations:
+          summary: This node's clock differs from the voters' median. A wrong clock on most voters suspends all submits.
       - alert: VireoDirectoryDamaged
         expr: vireo_directory_damaged == 1
         labels: { severity: critical }

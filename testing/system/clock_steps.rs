@@ -77,30 +77,30 @@ async fn reboot_after_a_step_of_all_clocks_expires_no_message_early() {
     }
 }
 
-/// An expected failure: a relay cannot distinguish that step from a pause of its own machine.
 #[tokio::test]
-#[should_panic(expected = "one wrong clock has suspended submits")]
 async fn wrong_clock_of_the_directory_leader_suspends_no_submit() {
     let federation = TestFederation::start(1).await;
     let alice = federation.create_account(0).await;
     let nodes = federation.cluster().directory_nodes();
     let step_leader = async {
-        // An election repeats the step on the new leader.
-        let mut renewal_count = 0.0;
-        while renewal_count < 20.0 {
+        for offset_ms in [DAY_MS, -6 * 60_000] {
             let leader = find_leader(nodes).await.unwrap();
             let index = nodes.iter().position(|node| node.name == leader.name).unwrap();
-            let fault = Fault::ClockOffset { offset_ms: DAY_MS };
+            let fault = Fault::ClockOffset { offset_ms };
             let step = federation.inject_fault(fault, &[Target::DirectoryNode(index)]).await;
+            let name = "vireo_directory_clock_offset_seconds";
+            let offset_s = leader.fetch_metrics().await.unwrap().sum(name);
+            assert!((offset_s - offset_ms as f64 / 1000.0).abs() < 5.0, "{name} is {offset_s}");
+            wait_until(async || leader.fetch_metrics().await.unwrap().sum("vireo_leader") == 0.0)
+                .await;
+            federation.remove_fault(step.unwrap()).await.unwrap();
+            let successor = find_leader(nodes).await.unwrap();
             let name = "vireo_directory_lease_renewals_total";
-            let initial_count = leader.fetch_metrics().await.unwrap().sum(name);
+            let initial_count = successor.fetch_metrics().await.unwrap().sum(name);
             wait_until(async || {
-                let metrics = leader.fetch_metrics().await.unwrap();
-                renewal_count = metrics.sum(name) - initial_count;
-                renewal_count >= 20.0 || metrics.sum("vireo_leader") == 0.0
+                successor.fetch_metrics().await.unwrap().sum(name) >= initial_count + 3.0
             })
             .await;
-            federation.remove_fault(step.unwrap()).await.unwrap();
         }
     };
     let submit_texts = async {

@@ -26,7 +26,7 @@ use crate::nodes::NodePool;
 /// Every call retries, and fails over to other nodes, until [`ClientOptions::timeout`].
 #[derive(Clone)]
 pub struct DirectoryClient {
-    pool: Arc<NodePool>,
+    pub(crate) pool: Arc<NodePool>,
     federation: FederationId,
     delivery_window_ms: u64,
     timeout: Duration,

@@ -3,6 +3,7 @@
 //! `docs/directory.md` is the specification.
 
 mod client;
+mod clocks;
 mod connection;
 mod descriptors;
 mod feed;
@@ -11,6 +12,7 @@ mod topology;
 mod witness;
 
 pub use client::{ClientOptions, DirectoryClient, DirectoryError};
+pub use clocks::{ClockReading, MAX_VOTER_CLOCK_OFFSET};
 pub use descriptors::DescriptorCache;
 pub use feed::{ChangeBatch, ChangeFeed};
 pub use witness::Witness;

@@ -82,7 +82,7 @@ pub trait Host {
     /// Returns the monotonic time since the term started.
     fn read_term_clock(&self) -> Duration;
 
-    /// Returns the time with which relays compare their clocks. No rule depends on it.
+    /// Returns the voters' median time, with which relays compare their clocks.
     fn read_wall_clock(&self) -> Timestamp;
 
     /// Returns whether `connection` can still carry a request.

@@ -33,6 +33,7 @@ mod takeover_tests;
 mod takeovers;
 #[cfg(test)]
 mod tests;
+mod voter_clocks;
 mod wait_reasons;
 mod witnesses;
 
@@ -48,4 +49,5 @@ pub use repair::{
     RELAY_CONTACT_TIMEOUT, check_request, read_repair, read_requested_report, read_skipped_relays,
 };
 pub use snapshots::{read_snapshot_sequence, read_snapshots};
+pub use voter_clocks::VoterClocks;
 pub use witnesses::{HistoryCheck, read_confirmed_term};

@@ -1,4 +1,4 @@
-//! Moves leadership from a node that relays cannot reach to one that they ask instead.
+//! Moves leadership from a node that is damaged, that relays cannot reach, or whose clock is wrong.
 
 use std::convert::Infallible;
 use std::time::Duration;
@@ -21,7 +21,11 @@ impl Service {
             let is_isolated = requested_at.is_none_or(|time| time.elapsed() > ISOLATION_TIMEOUT);
             // Damage outranks that, so that a damaged leader still finds a successor.
             let is_damaged = self.replica.database().has_found_damage();
-            self.replica.set_impairment(2 * u8::from(is_damaged) + u8::from(is_isolated));
+            // The median hides a wrong clock, so any voter that relays reach is better than none.
+            let faults = [is_damaged, is_isolated, self.clock.is_own_clock_wrong()];
+            self.replica.set_impairment(
+                faults.into_iter().fold(0, |level, fault| 2 * level + u8::from(fault)),
+            );
             sleep(CHECK_INTERVAL).await;
         }
     }

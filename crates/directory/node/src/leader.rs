@@ -9,9 +9,9 @@ use vireo_protocol::{ApiError, CommittedRoute, Route, SecretKey, Signed, Timesta
 use vireo_state::{ReadError, State};
 use vireo_storage::{Urgency, Writer};
 
-use crate::DirectoryConfig;
+use crate::clock::MedianClock;
 use crate::connections::OpenConnections;
-use crate::service::{convert_request_error, create_unavailable_error};
+use crate::service::{Service, convert_request_error, create_unavailable_error};
 
 /// Queues transactions for the thread that owns the [`Leader`]. Dropping the last clone ends it.
 #[derive(Clone)]
@@ -21,11 +21,10 @@ type Job = Box<dyn FnOnce(&mut Leader, &mut Writer, &NodeHost) + Send>;
 
 impl LeaderHandle {
     pub fn start(
-        config: &DirectoryConfig,
-        key: SecretKey,
-        connections: OpenConnections,
+        service: &Service,
         mut writer: Writer,
     ) -> Result<(Self, JoinHandle<()>), ReadError> {
+        let (config, key) = (&service.config, service.key.clone());
         let config = Config {
             federation: key.to_id(),
             delivery_window: config.delivery_window,
@@ -33,7 +32,8 @@ impl LeaderHandle {
             open_admission: config.open_admission,
         };
         let mut leader = Leader::new(config, rand::random(), &mut writer)?;
-        let host = NodeHost { term_start_time: Instant::now(), key, connections };
+        let (connections, clock) = (service.connections.clone(), service.clock.clone());
+        let host = NodeHost { term_start_time: Instant::now(), key, connections, clock };
         let (sender, mut jobs) = mpsc::channel::<Job>(MAX_QUEUED_TRANSACTION_COUNT);
         let thread = tokio::task::spawn_blocking(move || {
             while let Some(job) = jobs.blocking_recv() {
@@ -71,6 +71,7 @@ struct NodeHost {
     term_start_time: Instant,
     key: SecretKey,
     connections: OpenConnections,
+    clock: MedianClock,
 }
 
 impl Host for NodeHost {
@@ -79,7 +80,7 @@ impl Host for NodeHost {
     }
 
     fn read_wall_clock(&self) -> Timestamp {
-        Timestamp::now()
+        self.clock.read_time()
     }
 
     fn is_connection_open(&self, connection: ConnectionId) -> bool {

@@ -5,6 +5,8 @@ use prometheus_client::metrics::gauge::Gauge;
 use vireo_metrics::{Registry, create_registry, register_gauge_fn};
 use vireo_replication::Replica;
 
+use crate::clock::MedianClock;
+
 #[derive(Default)]
 pub(crate) struct Metrics {
     pub lookups: Counter,
@@ -19,7 +21,7 @@ pub(crate) struct Metrics {
 }
 
 impl Metrics {
-    pub fn build_registry(&self, replica: &Replica) -> Registry {
+    pub fn build_registry(&self, replica: &Replica, clock: MedianClock) -> Registry {
         let mut registry = create_registry();
         let counters = [
             ("lookups", "Accounts whose route was requested", &self.lookups),
@@ -46,6 +48,12 @@ impl Metrics {
             "directory_awaiting_relays",
             "1 while the leader waits for a majority of the relays after a start of all nodes",
             self.awaiting_relays.clone(),
+        );
+        register_gauge_fn(
+            &mut registry,
+            "directory_clock_offset_seconds",
+            "How far this node's clock is ahead of the voters' median",
+            move || clock.read_offset_ms() as f64 / 1000.0,
         );
         let status = replica.subscribe_status();
         register_gauge_fn(&mut registry, "leader", "1 if this node is the leader", move || {

@@ -45,12 +45,14 @@ pub async fn run(config: DirectoryConfig, shutdown: CancellationToken) -> Result
     .await?;
     tracing::info!(federation = %key.to_id::<FederationId>(), %config.listen, "directory node started");
 
-    let mirror = start_mirror(&config, &key)?;
+    let (mirror, client) = (start_mirror(&config, &key)?, create_client(&config, &key));
     let service = Arc::new(Service::new(config, key, member_keys, replica));
     let serve_metrics = async {
         let Some(listener) = metrics_listener else { return std::future::pending().await };
-        let (mut registry, service) =
-            (service.metrics.build_registry(&service.replica), service.clone());
+        let (mut registry, service) = (
+            service.metrics.build_registry(&service.replica, service.clock.clone()),
+            service.clone(),
+        );
         mirror.register_metrics(&mut registry);
         let check_readiness = move || {
             service.check_repaired().map_err(|error| error.detail)?;
@@ -68,6 +70,7 @@ pub async fn run(config: DirectoryConfig, shutdown: CancellationToken) -> Result
         error = service.replica.wait_for_failure() => Err(error.into()),
         error = service.follow_terms() => Err(error.into()),
         never = service.report_impairment() => match never {},
+        never = service.monitor_clocks(client) => match never {},
         never = service.monitor_silence() => match never {},
         never = service.monitor_repair() => match never {},
         never = service.monitor_history() => match never {},
@@ -78,8 +81,7 @@ pub async fn run(config: DirectoryConfig, shutdown: CancellationToken) -> Result
     result
 }
 
-/// Starts the mirror of last resort, which reads registers as a client of this node.
-fn start_mirror(config: &DirectoryConfig, key: &SecretKey) -> io::Result<MirrorHost> {
+fn create_client(config: &DirectoryConfig, key: &SecretKey) -> DirectoryClient {
     let federation = FederationInfo {
         id: key.to_id(),
         delivery_window_ms: config.delivery_window_ms(),
@@ -90,13 +92,18 @@ fn start_mirror(config: &DirectoryConfig, key: &SecretKey) -> io::Result<MirrorH
         source_address: config.source_address,
         ..ClientOptions::default()
     };
+    DirectoryClient::new(federation, options)
+}
+
+/// Starts the mirror of last resort, which reads registers as a client of this node.
+fn start_mirror(config: &DirectoryConfig, key: &SecretKey) -> io::Result<MirrorHost> {
     MirrorHost::start(HostOptions {
         data_directory: config.data_directory.clone(),
         key: key.clone(),
         kind: MirrorKind::Directory,
         config: config.mirror_host.clone(),
         failure_domain: None,
-        directory: DirectoryClient::new(federation, options),
+        directory: create_client(config, key),
         is_allowed: Box::new(|_| true),
     })
 }

@@ -21,6 +21,7 @@ use vireo_transport::PublicKey;
 use vireo_transport::{DialPolicy, Identity};
 
 use crate::DirectoryConfig;
+use crate::clock::MedianClock;
 use crate::connections::OpenConnections;
 use crate::history_check::HistoryStatus;
 use crate::leader::LeaderHandle;
@@ -38,6 +39,7 @@ pub(crate) struct Service {
     pub key: SecretKey,
     pub member_keys: Arc<MemberKeyStore>,
     pub witnesses: Witnesses,
+    pub clock: MedianClock,
     pub history_status: Mutex<HistoryStatus>,
     leader: Mutex<Option<LeaderHandle>>,
     query_permits: Semaphore,
@@ -68,6 +70,7 @@ impl Service {
             key,
             member_keys: Arc::new(member_keys),
             witnesses: Witnesses::default(),
+            clock: MedianClock::new(),
             history_status: Mutex::default(),
             leader: Mutex::new(None),
             peer_probe_permits: Semaphore::new(MAX_PEER_PROBE_COUNT),
@@ -87,9 +90,7 @@ impl Service {
                 Err(error) => return error,
             };
             let writer = term.commit_queue().create_writer();
-            let (key, connections) = (self.key.clone(), self.connections.clone());
-            let (leader, thread) = match LeaderHandle::start(&self.config, key, connections, writer)
-            {
+            let (leader, thread) = match LeaderHandle::start(self, writer) {
                 Ok(started) => started,
                 Err(error) => {
                     return ReplicationError::Failed(convert_request_error(error.into()).detail);

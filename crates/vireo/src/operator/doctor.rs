@@ -9,7 +9,9 @@ use indicatif::HumanBytes;
 use reqwest::tls::TlsInfo;
 use serde::Serialize;
 use vireo_config::{read_federation_file, read_key_file};
-use vireo_directory_client::{ClientOptions, DirectoryClient, DirectoryError};
+use vireo_directory_client::{
+    ClientOptions, ClockReading, DirectoryClient, DirectoryError, MAX_VOTER_CLOCK_OFFSET,
+};
 use vireo_protocol::directory::{Admission, RelayRecord};
 use vireo_protocol::limits::MAX_CLOCK_SKEW;
 use vireo_protocol::{RelayId, RelayInfo, Timestamp};
@@ -238,7 +240,17 @@ async fn check_directory(
     relay: RelayId,
 ) -> Result<Vec<Finding>, DirectoryError> {
     let status = directory.get_status().await?;
-    let clock = check_clock(Timestamp::now(), status.time);
+    let voters = status.members.into_iter().filter(|member| member.is_voter);
+    let addresses = Vec::from_iter(voters.map(|member| member.address));
+    let mut readings = directory.read_node_clocks(&addresses).await;
+    readings.sort_by_cached_key(ClockReading::estimate_time);
+    // Of two middle values, either may be the directory's time.
+    let middle =
+        &readings[readings.len().saturating_sub(1) / 2..readings.len().min(readings.len() / 2 + 1)];
+    let now = Timestamp::now();
+    let times = middle.iter().map(ClockReading::estimate_time);
+    let median = times.min_by_key(|time| time.0.abs_diff(now.0)).unwrap_or(status.time);
+    let clock = check_clock(now, median);
     let Some(leader) = status.leader else {
         let fix = "Tell the federation's operator. Delivery on cached routes continues meanwhile.";
         return Ok(vec![
@@ -248,6 +260,7 @@ async fn check_directory(
     };
     let mut findings =
         vec![Finding::new("directory", format_args!("its leader is {leader}")), clock];
+    findings.extend(readings.iter().filter_map(|reading| check_voter_clock(reading, median)));
     let record = directory.list_relays().await?.into_iter().find(|record| record.relay == relay);
     findings.push(check_admission(relay, record.as_ref()));
     if record.is_some_and(|record| record.descriptor.is_some()) {
@@ -299,6 +312,14 @@ fn check_clock(local_time: Timestamp, directory_time: Timestamp) -> Finding {
     let fix = "Enable time synchronization, for example with `timedatectl set-ntp true`.";
     Finding::new("clock", format_args!("it is {skew:?} from the directory's"))
         .with_fix(severity, fix)
+}
+
+fn check_voter_clock(reading: &ClockReading, median: Timestamp) -> Option<Finding> {
+    let offset = Duration::from_secs(reading.estimate_time().0.abs_diff(median.0) / 1000);
+    let detail = format!("the clock of {} is {offset:?} from the voters' median", reading.address);
+    let fix = "Tell the federation's operator. A wrong clock on most voters suspends all submits.";
+    (offset > MAX_VOTER_CLOCK_OFFSET)
+        .then(|| Finding::new("directory", detail).with_fix(Severity::Warning, fix))
 }
 
 async fn check_tls(config: &RelayConfig, relay: RelayId) -> Finding {
