@@ -42,6 +42,7 @@ impl Transaction<'_> {
         if group_id.is_some() && head.group_id != group_id {
             HISTORY_HEAD.write(self.state, &HistoryHead { group_id, ..head });
             if head.group_id.is_some() || is_forced {
+                self.append_audit_entry(None, "force-bootstrap", "")?;
                 self.start_repair(head.get_generation() + 1)?;
             }
         }

@@ -23,6 +23,8 @@ pub struct Leader {
     pub(crate) commit_times: HashMap<RelayId, Duration>,
     /// Likewise, its last report of liveness.
     pub(crate) liveness_times: HashMap<RelayId, Duration>,
+    /// Likewise, its last request, also after its revocation.
+    pub(crate) request_times: HashMap<RelayId, Duration>,
     /// The generation in which each admitted relay has shown its continuity.
     pub(crate) continuous_relays: HashMap<RelayId, u64>,
     /// The last time at which no relay was renewing.
@@ -40,6 +42,7 @@ impl Leader {
             renewal_times: HashMap::new(),
             commit_times: HashMap::new(),
             liveness_times: HashMap::new(),
+            request_times: HashMap::new(),
             continuous_relays: HashMap::new(),
             isolation_time: Duration::ZERO,
         })

@@ -4,6 +4,7 @@
 //! A node answers [`queries`] from its applied state. The leader runs each write as a
 //! [`Transaction`] of its [`Leader`]. The node and the simulator supply the state and the [`Host`].
 
+mod audit_log;
 mod claim_delay;
 mod closing;
 mod closures;
@@ -17,6 +18,7 @@ mod exports;
 mod history;
 mod leader;
 mod leases;
+mod losses;
 mod mirror_registers;
 pub mod queries;
 mod receipts;
@@ -37,11 +39,13 @@ mod voter_clocks;
 mod wait_reasons;
 mod witnesses;
 
+pub use audit_log::{read_audit_log, read_audit_sequence};
 pub use closures::read_closure;
 pub use device_lists::read_device_list;
 pub use error::RequestError;
 pub use history::{is_rollback_evidence, read_receipt};
 pub use leader::{Caller, Config, ConnectionId, Host, Leader, Transaction};
+pub use losses::LOSS_DELAY;
 pub use receipts::read_receipt_page;
 pub use register::{RegisterConditions, apply_register_operation};
 pub use register_operations::{PreparedOperation, prepare_operations};

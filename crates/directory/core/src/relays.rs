@@ -5,7 +5,9 @@ use vireo_protocol::takeover::TakeoverPhase;
 use vireo_protocol::{RelayDescriptor, RelayId, Signed, Verify, encode, has_small_order};
 use vireo_state::ReadError;
 
-use crate::rows::{DEPOSITS, FALLBACK_EXPORTERS, RECEIPTS, RELAY_COUNT, RELAYS, RelayRow};
+use crate::rows::{
+    DEPOSITS, FALLBACK_EXPORTERS, PENDING_LOSSES, RECEIPTS, RELAY_COUNT, RELAYS, RelayRow,
+};
 use crate::{Caller, RequestError, Transaction};
 
 impl Transaction<'_> {
@@ -74,7 +76,11 @@ impl Transaction<'_> {
     }
 
     pub(crate) fn read_admitted_relay(&mut self, relay: RelayId) -> Result<RelayRow, RequestError> {
-        match RELAYS.join(&relay.0).read(self.state)? {
+        let row = RELAYS.join(&relay.0).read(self.state)?;
+        if row.is_some() {
+            self.leader.request_times.insert(relay, self.host.read_term_clock());
+        }
+        match row {
             Some(row) if row.admission == Admission::Admitted => Ok(row),
             Some(row) if row.admission == Admission::Decommissioned => {
                 Err(RequestError::Decommissioned(relay))
@@ -96,6 +102,9 @@ impl Transaction<'_> {
             let relay_count = RELAY_COUNT.read(self.state)?.unwrap_or(0) + 1;
             RequestError::check_limit("relay count", relay_count, MAX_RELAY_COUNT)?;
             RELAY_COUNT.write(self.state, &relay_count);
+        }
+        if row.admission != Admission::Revoked {
+            PENDING_LOSSES.join(&row.relay.0).delete(self.state);
         }
         if row.admission == Admission::Decommissioned {
             self.end_takeover(row.relay, TakeoverPhase::Inactive)?;

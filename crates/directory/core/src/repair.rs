@@ -178,6 +178,11 @@ impl Transaction<'_> {
         let head = HistoryHead { repair_stage, ..read_head(self.state)? };
         self.advance_head(head, head.sequence + 1);
         if repair_stage.is_none() {
+            self.append_audit_entry(
+                None,
+                "repair-finished",
+                format_args!("generation {}", report.generation),
+            )?;
             for row in self.list_relay_rows()? {
                 // The destinations and the exporter report for a complete takeover, whose copy may be deleted.
                 let is_complete = self.read_takeover(row.relay)?.phase == TakeoverPhase::Complete;
@@ -204,6 +209,8 @@ impl Transaction<'_> {
         self.advance_head(head, sequence);
         // The readers of the change feed are at sequence numbers of the lost history.
         CHANGE_SEQUENCE.write(self.state, &sequence);
+        self.cancel_pending_losses()?;
+        self.append_audit_entry(None, "repair-started", format_args!("generation {generation}"))?;
         self.inherit_lost_leases()
     }
 

@@ -1,9 +1,11 @@
 //! The directory's storage format. `tests.rs` fixes its bytes, with those of the embedded records.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
-use vireo_protocol::directory::{Admission, Change, RelayRecord, RepairStage, ReportId};
+use vireo_protocol::directory::{
+    Admission, AuditEntry, Change, RelayRecord, RepairStage, ReportId,
+};
 use vireo_protocol::mirror::MirrorRegister;
 use vireo_protocol::takeover::{Deposit, ExportOffer, Takeover, TakeoverId};
 use vireo_protocol::{
@@ -51,6 +53,10 @@ pub(crate) const EVIDENCE_GENERATION: Key<u64> = Key::new(prefixes::EVIDENCE_GEN
 pub(crate) const SKIPPED_RELAYS: Key<Vec<RelayId>> = Key::new(prefixes::SKIPPED_RELAYS);
 pub(crate) const DEFERRED_ROUTES: Key<(u64, CommittedRoute)> = Key::new(prefixes::DEFERRED_ROUTES);
 pub(crate) const SILENT_RELAYS: Key<()> = Key::new(prefixes::SILENT_RELAYS);
+pub(crate) const AUDIT_LOG: Key<AuditEntry> = Key::new(prefixes::AUDIT_LOG);
+pub(crate) const AUDIT_SEQUENCE: Key<u64> = Key::new(prefixes::AUDIT_SEQUENCE);
+pub(crate) const AUDITED_NODES: Key<BTreeSet<String>> = Key::new(prefixes::AUDITED_NODES);
+pub(crate) const PENDING_LOSSES: Key<u64> = Key::new(prefixes::PENDING_LOSSES);
 pub(crate) const CONFIRMED_TERM: Key<u64> = Key::new(prefixes::CONFIRMED_TERM);
 
 pub(crate) fn build_snapshot_key(sequence: u64) -> Key<SnapshotRow> {

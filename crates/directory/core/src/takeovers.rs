@@ -18,12 +18,13 @@ use crate::{RequestError, Transaction};
 impl Transaction<'_> {
     /// Adds `elapsed`, during which this leader has been committing, to the silence of each mirrored
     /// relay that neither renews its lease nor reports that it is running. Returns the takeovers that
-    /// this starts. Also replaces silent exporters, and resolves deferred routes.
+    /// this starts. Also replaces silent exporters, and resolves deferred routes and losses.
     pub fn check_silence(
         &mut self,
         takeover_delay: Duration,
         elapsed: Duration,
     ) -> Result<Vec<Takeover>, RequestError> {
+        self.advance_pending_losses(elapsed)?;
         let mut started = Vec::new();
         // If no relay renews, it is the directory that is cut off.
         if !self.leader.renewal_times.keys().any(|&relay| self.is_renewing(relay)) {
@@ -59,6 +60,7 @@ impl Transaction<'_> {
                 && let Some(exporter) = self.choose_exporter(relay, &register)?
             {
                 started.push(self.assign_exporter(takeover, register, exporter)?);
+                self.append_audit_entry(None, "take-over", relay)?;
             }
         }
         Ok(started)
@@ -111,15 +113,15 @@ impl Transaction<'_> {
     }
 
     /// Records the statement of the federation's operator that a part of `relay` will never return.
-    pub fn declare_loss(&mut self, relay: RelayId, loss: Loss) -> Result<(), RequestError> {
+    /// Returns the time after which it takes effect, unless that is now.
+    pub fn declare_loss(
+        &mut self,
+        relay: RelayId,
+        loss: Loss,
+    ) -> Result<Option<Duration>, RequestError> {
         let mut takeover = self.read_takeover(relay)?;
         match loss {
-            Loss::RelayAndMirrors => {
-                if self.get_admission(relay)? != Some(Admission::Decommissioned) {
-                    self.check_silent(relay)?;
-                }
-                return self.set_admission(relay, Admission::Decommissioned);
-            }
+            Loss::RelayAndMirrors => return self.declare_relay_lost(relay),
             _ if takeover.exporter.is_none() => return Err(RequestError::NotTakenOver(relay)),
             Loss::Disk => takeover.is_disk_lost = true,
             Loss::Mirror(address) => {
@@ -151,7 +153,7 @@ impl Transaction<'_> {
             }
         }
         self.write_takeover(&takeover);
-        Ok(())
+        Ok(None)
     }
 
     /// Lets the caller get a lease again, if it is still returning from the takeover before `epoch`.

@@ -1,6 +1,7 @@
 //! The set of open client connections.
 
-use std::collections::HashSet;
+use std::collections::HashMap;
+use std::net::IpAddr;
 use std::sync::Arc;
 
 use parking_lot::Mutex;
@@ -13,20 +14,21 @@ pub(crate) struct OpenConnections(Arc<Mutex<ConnectionSet>>);
 #[derive(Default)]
 struct ConnectionSet {
     last_id: u64,
-    ids: HashSet<ConnectionId>,
+    addresses: HashMap<ConnectionId, IpAddr>,
 }
 
 impl OpenConnections {
-    pub fn add_connection(&self) -> ConnectionGuard {
+    pub fn add_connection(&self, address: IpAddr) -> ConnectionGuard {
         let mut set = self.0.lock();
         set.last_id += 1;
         let id = ConnectionId(set.last_id);
-        set.ids.insert(id);
+        set.addresses.insert(id, address);
         ConnectionGuard { id, connections: self.clone() }
     }
 
-    pub fn contains(&self, id: ConnectionId) -> bool {
-        self.0.lock().ids.contains(&id)
+    /// Returns the client's address, while the connection is open.
+    pub fn get_address(&self, id: ConnectionId) -> Option<IpAddr> {
+        self.0.lock().addresses.get(&id).copied()
     }
 }
 
@@ -38,6 +40,6 @@ pub(crate) struct ConnectionGuard {
 
 impl Drop for ConnectionGuard {
     fn drop(&mut self) {
-        self.connections.0.lock().ids.remove(&self.id);
+        self.connections.0.lock().addresses.remove(&self.id);
     }
 }

@@ -126,7 +126,7 @@ impl Service {
 
     pub async fn confirm_history(&self, caller: Caller, _: ConfirmHistory) -> Result<(), ApiError> {
         self.authorize_administrator(caller)?;
-        self.run_on_leader(Immediate, |_| Ok(())).await?;
+        self.run_audited(caller, "confirm-current", String::new(), |_| Ok(())).await?;
         *self.history_status.lock() = HistoryStatus::Confirmed;
         Ok(())
     }

@@ -26,6 +26,7 @@ impl Service {
         {
             return Err(create_unavailable_error("the removed node still is a member or leads"));
         }
+        self.run_audited(caller, "replace-key", String::new(), |_| Ok(())).await?;
         let federation = FederationInfo {
             id: self.key.to_id(),
             delivery_window_ms: self.config.delivery_window_ms(),

@@ -84,7 +84,7 @@ impl Host for NodeHost {
     }
 
     fn is_connection_open(&self, connection: ConnectionId) -> bool {
-        self.connections.contains(connection)
+        self.connections.get_address(connection).is_some()
     }
 
     fn sign_route(&self, route: Signed<Route>) -> CommittedRoute {

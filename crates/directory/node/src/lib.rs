@@ -4,6 +4,7 @@
 //! Every node answers queries from its applied state. The leader also owns the one writer, and
 //! answers a write only once it is durable on a quorum.
 
+mod audit_log;
 mod clock;
 mod config;
 mod connections;

@@ -71,6 +71,7 @@ pub async fn run(config: DirectoryConfig, shutdown: CancellationToken) -> Result
         error = service.follow_terms() => Err(error.into()),
         never = service.report_impairment() => match never {},
         never = service.monitor_clocks(client) => match never {},
+        never = service.monitor_audit_log() => match never {},
         never = service.monitor_silence() => match never {},
         never = service.monitor_repair() => match never {},
         never = service.monitor_history() => match never {},

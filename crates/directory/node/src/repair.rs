@@ -355,7 +355,11 @@ impl Service {
         SkipReports(report): SkipReports,
     ) -> Result<(), ApiError> {
         self.authorize_administrator(caller)?;
-        self.run_on_leader(Immediate, move |transaction| transaction.end_repair_stage(report)).await
+        let stage = format!("{:?}", report.stage).to_lowercase();
+        self.run_audited(caller, "skip-missing", stage, move |transaction| {
+            transaction.end_repair_stage(report)
+        })
+        .await
     }
 
     pub async fn write_backup(&self, caller: Caller, request: WriteBackup) -> Result<(), ApiError> {

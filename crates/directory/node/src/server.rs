@@ -111,7 +111,7 @@ async fn serve_connection(
     service: Arc<Service>,
     class: Arc<ClientClass>,
 ) -> io::Result<()> {
-    let connection = service.connections.add_connection();
+    let connection = service.connections.add_connection(accepted.peer_address.ip());
     let caller = Caller { relay: RelayId(accepted.peer_key), connection: connection.id };
     let is_relay = service.read_applied_record(caller.relay).is_ok_and(|record| record.is_some());
     let get_status = || service.get_status().map(Response::GetStatus);

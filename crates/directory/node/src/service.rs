@@ -178,6 +178,7 @@ impl Service {
             ListMissingWitnesses => list_missing_witnesses,
             ConfirmHistory => confirm_history,
             ExtendLease => extend_lease,
+            ReadAuditLog => read_audit_log,
             AbortMoveTo => abort_move_to,
             WriteBackup => write_backup,
             ReportLiveness => report_liveness,
@@ -447,8 +448,15 @@ impl Service {
         caller: Caller,
         request: Decommission,
     ) -> Result<(), ApiError> {
+        let origin = self.connections.get_address(caller.connection);
         self.run_on_leader(Urgency::Immediate, move |transaction| {
-            transaction.decommission_relay(caller, request.successor)
+            // A relay can repeat the request without limit.
+            let is_new = transaction.authorize_relay(caller.relay).is_ok();
+            transaction.decommission_relay(caller, request.successor)?;
+            if is_new {
+                transaction.append_audit_entry(origin, "decommission", caller.relay)?;
+            }
+            Ok(())
         })
         .await
     }
@@ -488,8 +496,11 @@ impl Service {
 
     async fn set_admission(&self, caller: Caller, request: SetAdmission) -> Result<(), ApiError> {
         self.authorize_administrator(caller)?;
-        let admission = if request.is_admitted { Admission::Admitted } else { Admission::Revoked };
-        self.run_on_leader(Urgency::Immediate, move |transaction| {
+        let (admission, action) = match request.is_admitted {
+            true => (Admission::Admitted, "admit"),
+            false => (Admission::Revoked, "revoke"),
+        };
+        self.run_audited(caller, action, request.relay.to_string(), move |transaction| {
             if request.is_admitted {
                 transaction.reopen_relay(request.relay)?;
             }
@@ -501,8 +512,9 @@ impl Service {
 
     async fn remove_member(&self, caller: Caller, request: RemoveMember) -> Result<(), ApiError> {
         self.authorize_administrator(caller)?;
-        self.confirm_leadership().await?;
+        // The entry is first, because a leader that removes itself can write none afterwards.
         let address = &request.address;
+        self.run_audited(caller, "remove-node", address.clone(), |_| Ok(())).await?;
         let members = self.replica.subscribe_status().borrow().members.clone();
         for member in members.iter().filter(|member| member.service_addresses.contains(address)) {
             self.replica.remove_member(&member.address).await.map_err(|error| match error {

@@ -101,7 +101,8 @@ impl Service {
         StartTakeover { relay, exporter }: StartTakeover,
     ) -> Result<Takeover, ApiError> {
         self.authorize_administrator(caller)?;
-        self.run_on_leader(Immediate, move |transaction| {
+        let option = exporter.map(|exporter| format!(" --exporter {exporter}")).unwrap_or_default();
+        self.run_audited(caller, "take-over", format!("{relay}{option}"), move |transaction| {
             transaction.start_takeover(relay, exporter)
         })
         .await
@@ -113,8 +114,27 @@ impl Service {
         DeclareLoss { relay, loss }: DeclareLoss,
     ) -> Result<(), ApiError> {
         self.authorize_administrator(caller)?;
-        self.run_on_leader(Immediate, move |transaction| transaction.declare_loss(relay, loss))
-            .await?;
+        let subject = match &loss {
+            Loss::RelayAndMirrors => format!("{relay} --with-mirrors"),
+            Loss::Disk => format!("{relay} --disk"),
+            Loss::Mirror(address) => format!("{relay} --mirror {address}"),
+        };
+        let origin = self.connections.get_address(caller.connection);
+        let declare = move |transaction: &mut Transaction| {
+            let delay = transaction.declare_loss(relay, loss)?;
+            let action = if delay.is_some() { "declare-lost-delayed" } else { "declare-lost" };
+            transaction.append_audit_entry(origin, action, subject)?;
+            Ok(delay)
+        };
+        if let Some(delay) = self.run_on_leader(Immediate, declare).await? {
+            let detail = format!(
+                "{relay} is revoked but may still be running, so it is not decommissioned yet. That \
+                 happens in {} minutes, or once its takeover is complete. `vireo directory admit` \
+                 cancels the declaration",
+                delay.as_secs().div_ceil(60)
+            );
+            return Err(ApiError::new(ErrorCode::InvalidRequest, detail));
+        }
         self.wait_for_witnesses(relay).await
     }
 

@@ -101,6 +101,12 @@ impl EvidenceStore {
     }
 }
 
+/// Returns the federation that has signed the stored receipt, if there is one.
+pub(crate) fn read_evidence_federation(directory: &Path) -> Option<FederationId> {
+    let receipt = read_checked_file::<Signed<DirectoryReceipt>>(&directory.join(RECEIPT_FILE_NAME));
+    Some(receipt.ok()??.federation)
+}
+
 fn read_evidence(directory: &Path, federation: FederationId) -> anyhow::Result<DirectoryEvidence> {
     let mut evidence = DirectoryEvidence::default();
     let receipt = read_checked_file(&directory.join(RECEIPT_FILE_NAME))?;

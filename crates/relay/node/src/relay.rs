@@ -6,6 +6,7 @@ use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use crate::api::Sessions;
 use crate::directory_repair::EvidenceStore;
 use crate::drain::Drain;
+use crate::federation_check::check_federation;
 use crate::lease::Lease;
 use parking_lot::RwLock;
 use tokio::sync::Notify;
@@ -79,6 +80,7 @@ impl Relay {
             service_addresses: vec![config.api.url.clone(), config.peers.address.clone()],
         };
         let (replica, log) = open_replica(&config, options, MIGRATIONS, &directory).await?;
+        check_federation(replica.database(), &config.data_directory, federation.id)?;
         // A crash may have interrupted an export, and this node may never lead again.
         let _ = tokio::fs::remove_dir_all(config.data_directory.join(crate::EXPORT_DIRECTORY_NAME))
             .await;

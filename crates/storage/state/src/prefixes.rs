@@ -45,6 +45,8 @@ pub mod relay {
         CLOCK_STEP = Records, [0xf8, b'c'];
         /// One row: the last known addresses of the directory.
         DIRECTORY_ADDRESSES = Records, [0xf8, b'd'];
+        /// One row: the federation in which the store has served.
+        FEDERATION = Records, [0xf8, b'f'];
         /// One row: a receipt that proves that the store was rolled back.
         ROLLBACK_EVIDENCE = Records, [0xf8, b'e'];
         /// One row: the last boot that evidence of an unknown boot cannot withdraw.
@@ -146,6 +148,14 @@ pub mod directory {
         WITHDRAWN_BOOTS = Queues, *b"w";
         /// By relay id: the receipt that caused the last withdrawal of boots.
         ROLLBACK_EVIDENCE = Queues, *b"W";
+        /// By big-endian sequence number, from 1.
+        AUDIT_LOG = Queues, *b"j";
+        /// One row: the highest sequence number of [`AUDIT_LOG`].
+        AUDIT_SEQUENCE = Queues, *b"J";
+        /// One row: the addresses of the nodes, as [`AUDIT_LOG`] last shows them.
+        AUDITED_NODES = Queues, *b"N";
+        /// By the id of a revoked relay: the milliseconds until a declaration of its loss takes effect.
+        PENDING_LOSSES = Queues, *b"L";
         /// By account id.
         DEVICE_LISTS = Records, *b"y";
         /// By account id.

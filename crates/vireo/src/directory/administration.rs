@@ -1,13 +1,18 @@
 //! Commands that a holder of the member key sends to the running directory.
 
 use std::path::Path;
+use std::sync::Arc;
+use std::time::{Duration, UNIX_EPOCH};
 
 use anyhow::{Context, Result, ensure};
+use humantime::format_rfc3339_seconds;
 use serde_json::json;
 use vireo_config::{read_key_file, write_federation_file};
 use vireo_directory::{DirectoryConfig, build_dial_policy, read_member_key};
 use vireo_directory_client::{ClientOptions, DirectoryClient};
-use vireo_protocol::directory::{Admission, ReadRepair, ReplaceMemberKey};
+use vireo_protocol::directory::{
+    Admission, AuditEntry, ReadAuditLog, ReadRepair, ReplaceMemberKey,
+};
 use vireo_protocol::mirror::{MirrorAddress, MirrorKind};
 use vireo_protocol::{FederationInfo, RelayId};
 use vireo_replication::NotReady;
@@ -97,6 +102,33 @@ impl Administrator {
             )?;
         }
         Ok(())
+    }
+
+    pub async fn print_audit_log(&self) -> Result<()> {
+        // A node of release ae6e30d refuses an unknown request only inside a checked one.
+        let (client, mut after) = (self.client.clone().with_witness(Arc::default()), 0);
+        loop {
+            let entries = client.execute_request(ReadAuditLog { after }).await?;
+            let Some(last) = entries.last() else { return Ok(()) };
+            after = last.sequence;
+            for AuditEntry { sequence, time, origin, action, subject } in entries {
+                let time_text = format_rfc3339_seconds(UNIX_EPOCH + Duration::from_millis(time.0));
+                self.output.print_result(
+                    &json!({
+                        "sequence": sequence,
+                        "time": time_text.to_string(),
+                        "origin": origin,
+                        "action": action,
+                        "subject": subject,
+                    }),
+                    format_args!(
+                        "{time_text}  {:<15}  {action} {}",
+                        origin.as_deref().unwrap_or("directory"),
+                        subject.escape_debug()
+                    ),
+                )?;
+            }
+        }
     }
 
     pub async fn set_admission(&self, relay: RelayId, is_admitted: bool) -> Result<()> {

@@ -32,6 +32,8 @@ pub(crate) enum Command {
     Status(NodeOption),
     /// List the federation's relays
     Relays(NodeOption),
+    /// Print every administrative decision, oldest first
+    Log(NodeOption),
     /// Admit a relay to the federation, or reopen one that a drain has closed
     Admit(RelayOption),
     /// Withdraw a relay's admission, so that it gets no further lease
@@ -122,6 +124,7 @@ pub(crate) async fn run_command(command: Command, context: &Context) -> Result<(
         Command::ReplaceKey(node) => connect(node)?.replace_key().await,
         Command::Status(node) => connect(node)?.print_status().await,
         Command::Relays(node) => connect(node)?.print_relays().await,
+        Command::Log(node) => connect(node)?.print_audit_log().await,
         Command::Admit(RelayOption { relay, node }) => {
             connect(node)?.set_admission(relay, true).await
         }

@@ -11,6 +11,7 @@ mod elections;
 mod late_changes;
 mod lost_rows;
 mod repair;
+mod revoked_relay;
 mod skipped_home;
 mod stopped_destination;
 mod unconfirmed_history;
@@ -53,6 +54,10 @@ pub enum TakeoverCondition {
     ContinueClaimWait,
     /// That wait counts no time twice.
     CountTimeOnce,
+    /// The refused requests of a revoked relay delay a declaration of its loss.
+    DelayLoss,
+    /// An admission cancels that declaration.
+    CancelLoss,
 }
 
 /// Runs the walk of `seed` under faults, then ends the faults and checks that every account is
@@ -74,6 +79,7 @@ pub fn run_takeover_seed(seed: u64, without: Option<TakeoverCondition>) -> Resul
     result
         .and_then(|()| world.check_liveness())
         .map_err(|violation| format!("{trace:?}\n{violation}"))?;
+    revoked_relay::run_seed(seed, without)?;
     elections::run_seed(seed, without)
 }
 

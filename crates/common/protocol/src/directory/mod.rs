@@ -3,10 +3,12 @@
 //! A connection is TLS 1.3. The node proves the federation's key, and the client's key decides
 //! what it may request. Requests are pipelined, may complete in any order, and are idempotent.
 
+mod audit_log;
 mod records;
 mod repair;
 mod requests;
 
+pub use audit_log::*;
 pub use records::*;
 pub use repair::*;
 pub use requests::*;

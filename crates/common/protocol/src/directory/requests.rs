@@ -2,6 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
+use super::audit_log::*;
 use super::repair::*;
 use super::{
     AccountCountPage, Admission, ChangePage, Consistency, NodeStatus, OperationResult, ProbeResult,
@@ -117,6 +118,7 @@ define_requests! {
     ListSkippedRelays -> Option<Vec<RelayId>>,
     ExtendLease -> Option<Renewal>,
     AbortMoveTo -> OperationResult,
+    ReadAuditLog -> Vec<AuditEntry>,
 }
 
 impl Request {
@@ -133,6 +135,7 @@ impl Request {
                     | Self::SkipReports(_)
                     | Self::ListMissingWitnesses(_)
                     | Self::ConfirmHistory(_)
+                    | Self::ReadAuditLog(_)
                     | Self::ExtendLease(_)
                     | Self::AbortMoveTo(_)
                     | Self::RemoveMember(_)

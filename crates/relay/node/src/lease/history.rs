@@ -13,6 +13,7 @@ use vireo_state::{Key, ReadError, prefixes};
 use vireo_storage::{Urgency, Writer};
 
 use super::{Lease, LeaseTaskError, RENEWAL_INTERVAL};
+use crate::federation_check::save_federation;
 
 /// The receipt of the newest durable group.
 pub(super) struct DurableReceipt {
@@ -74,6 +75,7 @@ impl Lease {
             self.save_lease();
             if self.is_valid() {
                 self.save_directory_addresses(&mut writer)?;
+                save_federation(&mut writer, self.0.host.federation)?;
                 if let Some(step) = save_clock_step(&mut writer, &self.0.clock, &self.0.host)? {
                     writer.commit(Urgency::Immediate).await?;
                     if !step.is_zero() {
