@@ -1,6 +1,9 @@
-//! Measures a directory of three local processes: registrations, lookups and failover.
+//! Measures a directory of three local processes: registrations, lookups, failover and idle relays.
+
+mod idle_relays;
 
 use std::path::PathBuf;
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
@@ -22,20 +25,27 @@ struct Arguments {
     relay_count: usize,
     #[arg(long, default_value_t = 256)]
     batch_size: usize,
+    /// Measure this many relays that only renew their leases and follow the feed, and nothing else
+    #[arg(long)]
+    idle_relay_count: Option<usize>,
 }
 
 #[derive(Clone)]
 struct Relay {
     client: DirectoryClient,
-    routes: std::sync::Arc<[Signed<Route>]>,
+    routes: Arc<[Signed<Route>]>,
 }
 
 #[tokio::main]
 async fn main() -> Result<()> {
-    let Arguments { binary, account_count, relay_count, batch_size } = Arguments::parse();
+    let Arguments { binary, account_count, relay_count, batch_size, idle_relay_count } =
+        Arguments::parse();
     let directory = tempfile::tempdir()?;
     let cluster = Cluster::create(&ClusterSpec::new(binary.canonicalize()?, directory.path(), 0))?;
     cluster.start().await?;
+    if let Some(relay_count) = idle_relay_count {
+        return idle_relays::measure_idle_relays(&cluster, relay_count).await;
+    }
     let mut tasks = JoinSet::new();
     for _ in 0..relay_count {
         let federation = cluster.federation().clone();
@@ -68,7 +78,7 @@ fn create_relay(federation: FederationInfo, account_count: usize) -> Relay {
     };
     Relay {
         routes: (0..account_count).map(sign_route).collect(),
-        client: DirectoryClient::new(federation, options),
+        client: DirectoryClient::new(federation, options).with_witness(Arc::default()),
     }
 }
 
@@ -101,12 +111,17 @@ async fn measure_rate(
     name: &str,
     tasks: impl Iterator<Item = impl Future<Output = Result<usize>> + Send + 'static>,
 ) -> Result<()> {
+    let leader = find_leader(cluster.directory_nodes()).await?;
     let read_cpu_time = || cluster.nodes().map(|node| node.read_usage().cpu_time).sum::<Duration>();
     let (start_time, start_cpu_time) = (Instant::now(), read_cpu_time());
+    let start_leader_time = leader.read_usage().cpu_time;
     let count = JoinSet::from_iter(tasks).join_all().await.into_iter().sum::<Result<usize>>()?;
     let rate = count as f64 / start_time.elapsed().as_secs_f64();
     let cpu_time = (read_cpu_time() - start_cpu_time).div_f64(count as f64);
-    println!("{name}: {rate:.0}/s, {cpu_time:.1?} of CPU each over all nodes");
+    let leader_time = (leader.read_usage().cpu_time - start_leader_time).div_f64(count as f64);
+    println!(
+        "{name}: {rate:.0}/s; CPU each: {leader_time:.1?} on the leader, {cpu_time:.1?} on all nodes"
+    );
     Ok(())
 }
 
