@@ -66,7 +66,8 @@ pub enum DirectoryError {
 }
 
 impl DirectoryError {
-    /// Returns whether the leader has refused the request because it may lack decisions.
+    /// Returns whether the leader has refused the request because it may lack decisions. An election
+    /// or an overload is retried instead, and ends as [`Self::Unavailable`].
     pub fn is_unconfirmed(&self) -> bool {
         matches!(self, Self::Refused(error) if error.code == ErrorCode::Unavailable)
     }

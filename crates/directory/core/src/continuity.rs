@@ -74,6 +74,8 @@ impl Transaction<'_> {
     ) -> Result<OperationResult, ReadError> {
         let register = REGISTERS.join(&prepared.operation.account().0).read(self.state)?;
         let other_relay = match *prepared.operation {
+            // A dishonest former home may still hold a standby route. An abort ends that fence.
+            RegisterOperation::CommitMove { route, .. } if route.standby => None,
             RegisterOperation::Read(_) | RegisterOperation::CommitMove { .. } => Some(caller),
             RegisterOperation::AbortMove { .. } => destination,
             _ => None,

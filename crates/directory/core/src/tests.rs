@@ -197,7 +197,7 @@ fn stored_bytes_are_unchanged() {
     let (state, queues) = (&directory.state, Keyspace::Queues);
     assert_row(state, Keyspace::Records, &[b"a", &account], &[&route, &[0, 1], &claim]);
     assert_row(state, queues, &[b"n", &home, &account], &[&claim, &[7, 0x90, 0x4e]]);
-    assert_row(state, queues, &[b"l"], &[&[0xac, 0x4d]]);
+    assert_row(state, queues, &[b"l"], &[&[0xc0, 0x3e]]);
     assert_row(state, queues, &[b"p", &home], &[&home, &[5, 6], &sign_receipt(5, 6).signature.0]);
     let descriptor =
         [&home[..], b"\x03\x01\x01u\x01\x01p\x01\x01", &descriptor.signature.0].concat();
@@ -225,7 +225,7 @@ impl TestDirectory {
         let config = Config {
             federation: create_key(FEDERATION).to_id(),
             delivery_window: Duration::from_secs(60),
-            lease_duration: Duration::from_millis(9900),
+            lease_duration: Duration::from_secs(8),
             open_admission: true,
         };
         let mut state = MemoryState::default();

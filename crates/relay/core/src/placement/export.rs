@@ -77,12 +77,12 @@ impl Export {
         self.pull.route.account
     }
 
-    /// Returns whether the destination is still fetching the chunks of the scan. One that refuses
-    /// the account fetches the first chunk after each offer.
     pub fn get_fence_destination(&self) -> Option<RelayId> {
         self.fenced_at.map(|_| self.pull.route.home)
     }
 
+    /// Returns whether the destination is still fetching the chunks of the scan. One that refuses
+    /// the account fetches the first chunk after each offer.
     pub fn is_advancing(&self, uptime: Duration) -> bool {
         self.pull.chunk_index > 0
             && self.cursor.is_some()
