@@ -39,7 +39,11 @@ class Federation:
 
     def __init__(self, directory):
         self.directory = directory
-        self.environment = {**os.environ, "SSL_CERT_FILE": str(directory / "roots.pem")}
+        self.environment = {
+            **os.environ,
+            "SSL_CERT_FILE": str(directory / "roots.pem"),
+            "VIREO_ALLOW_SAME_MACHINE_MIRROR": "true",
+        }
         self.processes = []
         self.reservations = ExitStack()
 

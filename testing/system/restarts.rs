@@ -74,7 +74,10 @@ async fn exact_copy_does_not_continue_for_a_paused_process() {
 
     let log_path = node.root_directory.join("copy.log");
     let mut command = tokio::process::Command::new(BINARY);
-    command.args(["relay", "run", "--config"]).arg(config_path).kill_on_drop(true);
+    command
+        .args(["relay", "run", "--allow-same-machine-mirror", "--config"])
+        .arg(config_path)
+        .kill_on_drop(true);
     let _copy = command.stderr(fs::File::create(&log_path).unwrap()).spawn().unwrap();
     let read_log = || fs::read_to_string(&log_path).unwrap();
     wait_until(async || read_log().contains("started")).await;

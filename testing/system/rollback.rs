@@ -436,7 +436,10 @@ async fn original_stops_if_its_copy_renews_first_at_a_new_directory_leader() {
     find_leader(directory_nodes).await.unwrap().kill().await.unwrap();
 
     let mut command = tokio::process::Command::new(BINARY);
-    command.args(["relay", "run", "--config"]).arg(config_path).env("VIREO_LOG", "off");
+    command
+        .args(["relay", "run", "--allow-same-machine-mirror", "--config"])
+        .arg(config_path)
+        .env("VIREO_LOG", "off");
     let _copy = command.kill_on_drop(true).spawn().unwrap();
     wait_until(async || read_boot_id().await != original_boot_id).await;
     node.send_signal(Signal::CONT).unwrap();

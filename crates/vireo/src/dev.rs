@@ -72,6 +72,9 @@ pub(crate) async fn run_command(arguments: Arguments, output: Output) -> Result<
         relay
             .config_overrides
             .insert("rate_limits".into(), BTreeMap::from([("enabled", rate_limits)]).into());
+        // For a node that the user restarts by hand.
+        let peers = BTreeMap::from([("allow_same_machine_mirror", true)]);
+        relay.config_overrides.insert("peers".into(), peers.into());
     }
     let cluster = Cluster::create(&spec)?;
     let result =

@@ -110,7 +110,7 @@ enum Command {
 #[derive(Subcommand)]
 enum RelayCommand {
     /// Run a relay node in the foreground
-    Run(node::Arguments),
+    Run(node::RelayArguments),
     #[command(flatten)]
     Manage(operator::RelayCommand),
 }

@@ -21,8 +21,19 @@ pub(crate) struct Arguments {
     config: PathBuf,
 }
 
-pub(crate) async fn run_relay(arguments: Arguments) -> Result<()> {
-    let config = vireo_relay::RelayConfig::load(&arguments.config).map_err(convert_config_error)?;
+#[derive(clap::Args)]
+pub(crate) struct RelayArguments {
+    #[command(flatten)]
+    node: Arguments,
+    /// Sets peers.allow_same_machine_mirror: one disk may then hold both copies of a saved message
+    #[arg(long, env = vireo_cluster::SAME_MACHINE_MIRROR_VARIABLE)]
+    allow_same_machine_mirror: bool,
+}
+
+pub(crate) async fn run_relay(arguments: RelayArguments) -> Result<()> {
+    let mut config =
+        vireo_relay::RelayConfig::load(&arguments.node.config).map_err(convert_config_error)?;
+    config.peers.allow_same_machine_mirror |= arguments.allow_same_machine_mirror;
     let admin_routes = crate::operator::health::build_routes(config.clone());
     vireo_relay::run(config, admin_routes, prepare_process()?).await
 }

@@ -1,5 +1,6 @@
 """Support for the reproductions. An uncaught exception is a failed set-up, and exits with 2."""
 
+import os
 import sys
 import traceback
 from collections.abc import Iterator
@@ -21,3 +22,5 @@ def report_setup_failure(*exception_info: object) -> None:
 
 
 sys.excepthook = report_setup_failure
+# All nodes of a script run on one machine.
+os.environ["VIREO_ALLOW_SAME_MACHINE_MIRROR"] = "true"

@@ -9,8 +9,9 @@ use rand::distr::{Alphanumeric, SampleString};
 use tokio::io::{AsyncReadExt, copy};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::process::{Child, Command};
+use tokio::time::timeout;
 use toml::toml;
-use vireo_cluster::PortReservation;
+use vireo_cluster::{LaunchOptions, PortReservation, SAME_MACHINE_MIRROR_VARIABLE};
 use vireo_faults::Fault;
 use vireo_mirror_source::SourceState;
 use vireo_protocol::mirror::MirrorKind;
@@ -309,16 +310,25 @@ async fn store_above_half_of_the_only_quota_is_copied_again_after_damage_or_an_e
 }
 
 #[tokio::test]
-#[should_panic(expected = "known issue")]
-async fn saved_message_is_on_two_machines() {
+async fn relay_confirms_nothing_without_a_mirror_on_another_machine() {
     let federation = TestFederation::start(2).await;
-    let account = federation.create_account(0).await;
-    account.deliver_text(account.id, "saved").await;
-    let status = wait_for_status(federation.get_node(0), |status| {
-        is_protected_by(status, MirrorKind::Relay)
+    let (node, account) = (federation.get_node(0), federation.create_account(0).await);
+    account.deliver_text(account.id, "before").await;
+    node.kill().await.unwrap();
+    let environment = vec![(SAME_MACHINE_MIRROR_VARIABLE.into(), "false".into())];
+    node.set_launch_options(LaunchOptions { wrapper: Vec::new(), environment });
+    node.start().unwrap();
+    let status = wait_for_status(node, |status| {
+        let reason = status.wait_reason.as_deref().unwrap_or_default();
+        status.check_committing().is_ok() || reason.contains("allow_same_machine_mirror")
     })
     .await;
-    let relays = federation.cluster().relays();
-    let is_local = relays.iter().any(|relay| relay.id == status.mirrors[0].address.key);
-    assert!(!is_local, "known issue: the only mirror is a process on the relay's machine");
+    assert!(status.check_committing().is_err(), "{status:?}");
+    let send = timeout(Duration::from_secs(3), account.send_text(account.id, "refused"));
+    assert!(send.await.is_err(), "the relay has saved a message on one machine");
+
+    node.kill().await.unwrap();
+    node.update_config(toml! { peers.allow_same_machine_mirror = true }).unwrap();
+    node.start().unwrap();
+    account.deliver_text(account.id, "after").await;
 }

@@ -247,7 +247,10 @@ async fn paused_process_confirms_nothing_after_a_new_machine_has_restored_the_re
     let (config_path, ports) = configure_copy(node, &data_directory);
     let pause = federation.inject_relay_fault(Fault::ProcessPause, 0).await;
     let mut command = tokio::process::Command::new(BINARY);
-    command.args(["relay", "run", "--config"]).arg(config_path).env("VIREO_LOG", "off");
+    command
+        .args(["relay", "run", "--allow-same-machine-mirror", "--config"])
+        .arg(config_path)
+        .env("VIREO_LOG", "off");
     let mut copy = command.kill_on_drop(true).spawn().unwrap();
     wait_until(async || {
         let status = fetch_status_in(&data_directory).await;

@@ -49,6 +49,7 @@ pub async fn run_cli(arguments: &[&str], stdin: &str) -> CliOutput {
 pub async fn run_binary(binary: &str, arguments: &[&str], stdin: &str) -> CliOutput {
     let mut command = Command::new(binary);
     command.arg("--json").args(arguments).kill_on_drop(true);
+    command.env(vireo_cluster::SAME_MACHINE_MIRROR_VARIABLE, "true");
     let mut child = command
         .stdin(Stdio::piped())
         .stdout(Stdio::piped())

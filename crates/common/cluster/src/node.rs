@@ -54,6 +54,10 @@ pub struct LaunchOptions {
     pub environment: Vec<(OsString, OsString)>,
 }
 
+/// With the value `true`, a relay may use a mirror on its own machine. Unlike the config key, an
+/// earlier release ignores it.
+pub const SAME_MACHINE_MIRROR_VARIABLE: &str = "VIREO_ALLOW_SAME_MACHINE_MIRROR";
+
 #[derive(Default)]
 struct ProcessState {
     launch_options: LaunchOptions,
@@ -116,6 +120,7 @@ impl Node {
             .args(&arguments[1..])
             .args([self.subcommand, "run", "--config"])
             .arg(&self.config_path);
+        command.env(SAME_MACHINE_MIRROR_VARIABLE, "true");
         command.envs(state.launch_options.environment.clone());
         command.stdin(Stdio::null()).stdout(log.try_clone()?).stderr(log);
         state.child = Some(

@@ -97,6 +97,8 @@ pub struct SourceOptions {
     pub dial_policy: DialPolicy,
     /// The relay's own `peers.address`.
     pub own_address: String,
+    /// Whether a mirror may run on the relay's machine.
+    pub allow_same_machine: bool,
     /// Relays that are never chosen.
     pub blocklist: Vec<RelayId>,
 }

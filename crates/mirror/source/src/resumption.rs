@@ -116,6 +116,7 @@ impl MirrorSource {
     ) -> Result<OpenMirror, MirrorError> {
         let handle = SegmentHandle { id: segment.id, epoch: segment.epoch, boot_id: *boot_id };
         let mut connection = self.connect(address).await?;
+        self.check_machine(&mut connection, address).await?;
         let summaries = connection.fetch_segments(MirrorRequest::ListSegments).await?;
         let summary = summaries.iter().find(|summary| summary.id == segment.id);
         let mirrored = summary.and_then(|summary| summary.tail).unwrap_or(segment.base);

@@ -187,6 +187,7 @@ impl MirrorSource {
         let mut connection = self.connect(address).await?;
         let offer = self.fetch_offer(&mut connection, address).await?;
         let handle = SegmentHandle { id, epoch, boot_id: offer.boot_id };
+        self.check_machine(&mut connection, address).await?;
         self.update_store_bytes();
         let result = self.placement.lock().check_offer(&offer);
         if let Err(reason) = result {
@@ -202,6 +203,37 @@ impl MirrorSource {
         Ok(OpenMirror { address: address.clone(), handle, connection })
     }
 
+    /// Fails if one disk may hold both the store and this mirror's copy, unless that is allowed.
+    pub(crate) async fn check_machine(
+        &self,
+        connection: &mut Connection,
+        address: &MirrorAddress,
+    ) -> Result<(), MirrorError> {
+        let is_remote = || self.placement.lock().is_on_own_machine(address) == Some(false);
+        if self.options.allow_same_machine || is_remote() {
+            return Ok(());
+        }
+        self.compare_machines(connection, address).await?;
+        let reason = "it runs on this machine, and `peers.allow_same_machine_mirror` is false";
+        is_remote().then_some(()).ok_or_else(|| MirrorError::Unsuitable(reason.to_owned()))
+    }
+
+    async fn compare_machines(
+        &self,
+        connection: &mut Connection,
+        address: &MirrorAddress,
+    ) -> Result<(), MirrorError> {
+        let MirrorResponse::MachineTags(tags) =
+            connection.call(MirrorRequest::GetMachineTags).await?
+        else {
+            return Err(MirrorError::UnexpectedResponse);
+        };
+        let own_tags = read_machine_tags(self.options.key.to_id(), address.key);
+        let is_same_machine = tags.is_same_machine(&own_tags);
+        self.placement.lock().record_probe(address, is_same_machine, Instant::now());
+        Ok(())
+    }
+
     async fn probe_candidate(&self, address: &MirrorAddress) {
         let probe = async {
             let mut connection = self.connect(address).await?;
@@ -209,14 +241,7 @@ impl MirrorSource {
             for _ in 0..PROBE_SAMPLE_COUNT {
                 self.fetch_offer(&mut connection, address).await?;
             }
-            let is_same_machine = match connection.call(MirrorRequest::GetMachineTags).await {
-                Ok(MirrorResponse::MachineTags(tags)) => {
-                    tags.is_same_machine(&read_machine_tags(self.options.key.to_id(), address.key))
-                }
-                _ => None,
-            };
-            self.placement.lock().record_probe(address, is_same_machine, Instant::now());
-            Ok::<_, MirrorError>(())
+            self.compare_machines(&mut connection, address).await
         };
         if !matches!(timeout(PROBE_TIMEOUT, probe).await, Ok(Ok(()))) {
             self.placement.lock().record_failure(address, Instant::now());

@@ -90,6 +90,10 @@ pub struct PeersConfig {
     /// Whether to dial private and loopback addresses that other relays publish.
     #[serde(default)]
     pub allow_private_addresses: bool,
+    /// Whether a mirror may run on this machine if no other is found. One disk may then hold both
+    /// copies of a saved message, so this is for development and tests.
+    #[serde(default)]
+    pub allow_same_machine_mirror: bool,
     /// Relays with which this one exchanges nothing.
     #[serde(default)]
     pub blocklist: Vec<RelayId>,

@@ -80,6 +80,7 @@ impl Mirroring {
                 descriptors: descriptors.clone(),
                 dial_policy: config.peers.to_dial_policy(),
                 own_address: config.peers.address.clone(),
+                allow_same_machine: config.peers.allow_same_machine_mirror,
                 blocklist: blocklist.clone(),
             })
         });

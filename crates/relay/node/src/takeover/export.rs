@@ -122,6 +122,7 @@ impl Leader {
             descriptors: relay.descriptors.clone(),
             dial_policy: config.peers.to_dial_policy(),
             own_address: config.peers.address.clone(),
+            allow_same_machine: config.peers.allow_same_machine_mirror,
             blocklist: Vec::new(),
         };
         restore_export(options, config.peers.listen, &assignment).await?;
