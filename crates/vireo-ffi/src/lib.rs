@@ -3,6 +3,7 @@
 
 #[cfg(all(target_os = "linux", target_pointer_width = "64"))]
 mod file_locks;
+mod handle;
 mod messages;
 mod process;
 mod records;
@@ -15,6 +16,7 @@ use futures_util::future::{BoxFuture, Shared, try_join_all};
 use parking_lot::Mutex;
 use vireo_client::{self as client, Cursor, PushSubscription};
 
+use crate::handle::ClientHandle;
 use crate::messages::{ConversationMessage, OutboxMessage};
 use crate::process::{ProcessLocal, run_call};
 use crate::records::{
@@ -27,14 +29,14 @@ type Result<T, E = Error> = std::result::Result<T, E>;
 
 /// One device of one account, with its keys, outbox and history in a profile directory.
 #[derive(uniffi::Object)]
-struct Client(ProcessLocal<client::Client>);
+struct Client(ClientHandle);
 
 #[uniffi::export(async_runtime = "tokio")]
 impl Client {
     /// Opens an existing profile without waiting for the network.
     #[uniffi::constructor]
     async fn open(directory: String) -> Result<Self> {
-        ProcessLocal::create(client::Client::open(directory)).await.map(Self)
+        ClientHandle::create(client::Client::open(directory)).await.map(Self)
     }
 
     /// Opens a profile; if it has no account, creates one at `relay_url`.
@@ -44,7 +46,7 @@ impl Client {
         relay_url: String,
         invite: Option<String>,
     ) -> Result<Self> {
-        ProcessLocal::create(async move {
+        ClientHandle::create(async move {
             client::Client::open_or_create(directory, &relay_url, invite).await
         })
         .await
@@ -54,7 +56,7 @@ impl Client {
     /// Creates a profile as a new device of the account that `export_key` exported.
     #[uniffi::constructor]
     async fn import_key(directory: String, export: String, passphrase: String) -> Result<Self> {
-        ProcessLocal::create(async move {
+        ClientHandle::create(async move {
             client::Client::import_key(directory, &export, &passphrase).await
         })
         .await
@@ -82,17 +84,17 @@ impl Client {
             )
             .await
         };
-        ProcessLocal::create(recovery).await.map(Self)
+        ClientHandle::create(recovery).await.map(Self)
     }
 
     /// Returns the account's id, which is its permanent address.
     fn get_account_id(&self) -> String {
-        self.0.get_unchecked().account().to_string()
+        self.0.account.to_string()
     }
 
     /// Returns this device's id.
     fn get_device_id(&self) -> String {
-        self.0.get_unchecked().device().to_string()
+        self.0.device.to_string()
     }
 
     /// Returns the last error that the client retried, to explain why a call has not returned.
@@ -218,13 +220,14 @@ impl Client {
     /// Starts reading the entries after `after`, or from the start.
     #[uniffi::method(default(after = None))]
     async fn open_timeline(&self, after: Option<Cursor>) -> Result<Timeline> {
+        // This starts to store new entries.
         self.0
             .run_call(|client| async move {
-                // This starts to store new entries.
                 drop(client.stream_timeline(after));
-                Ok(Timeline { client: client.into(), cursor: Mutex::new(after) })
+                Ok(())
             })
-            .await
+            .await?;
+        Ok(Timeline { client: self.0.clone(), cursor: Mutex::new(after) })
     }
 
     /// Stores every entry that the home has now, and returns the cursor of the last.
@@ -418,24 +421,23 @@ impl Client {
         self.0.run_call(|client| async move { Ok(client.close_account().await?) }).await
     }
 
-    /// Answers requests to send messages again, sends the outbox and refills prekeys, for up to 2 s
-    /// plus three round trips. A short-lived program calls this before it exits.
-    ///
-    /// The client's tasks and files stay open until it is no longer referenced.
+    /// Calls `finish_maintenance`, and then disconnects. Every running or later call raises the error
+    /// `closed`. A program calls this before it exits or is suspended.
     async fn close(&self) -> Result<()> {
-        self.0.run_call(|client| async move { Ok(client.close().await?) }).await
+        self.0.close().await
     }
 
-    /// The same as `close`.
+    /// Answers requests to send messages again, sends the outbox and refills prekeys, for up to 2 s
+    /// plus three round trips. The client stays open.
     async fn finish_maintenance(&self) -> Result<()> {
-        self.close().await
+        self.0.run_call(|client| async move { Ok(client.close().await?) }).await
     }
 }
 
 /// Every entry after a cursor, once and in order.
 #[derive(uniffi::Object)]
 struct Timeline {
-    client: ProcessLocal<client::Client>,
+    client: ClientHandle,
     /// The last entry that has been returned.
     cursor: Mutex<Option<Cursor>>,
 }
@@ -465,7 +467,7 @@ impl Timeline {
 #[derive(uniffi::Object)]
 struct LinkRequest {
     code: String,
-    approval: ProcessLocal<Shared<BoxFuture<'static, client::Result<client::Client>>>>,
+    approval: ProcessLocal<Shared<BoxFuture<'static, client::Result<ClientHandle>>>>,
 }
 
 #[uniffi::export(async_runtime = "tokio")]
@@ -481,7 +483,7 @@ impl LinkRequest {
         let code = request.code().to_string();
         // A task, which continues between a cancelled call and the next.
         let approval = run_call(request.wait_for_approval())
-            .map(|result| result.unwrap_or(Err(client::Error::Closed)));
+            .map(|result| result.unwrap_or(Err(client::Error::Closed)).map(ClientHandle::from));
         Ok(Self { code, approval: approval.boxed().shared().into() })
     }
 
@@ -493,7 +495,7 @@ impl LinkRequest {
     /// Waits until the code has been approved, and returns the new device's client. A call that
     /// was cancelled can be repeated.
     async fn wait_for_approval(&self) -> Result<Client> {
-        self.approval.run_call(|approval| async { Ok(Client(approval.await?.into())) }).await
+        self.approval.run_call(|approval| async { Ok(Client(approval.await?)) }).await
     }
 }
 

@@ -48,16 +48,6 @@ pub(crate) async fn run_call<T: Send + 'static>(
 pub(crate) struct ProcessLocal<T>(Option<T>);
 
 impl<T> ProcessLocal<T> {
-    /// Awaits `future`, unless this process is a forked child.
-    pub async fn create(
-        future: impl Future<Output = vireo_client::Result<T>> + Send + 'static,
-    ) -> Result<Self>
-    where
-        T: Send + 'static,
-    {
-        Ok(run_call(future).await??.into())
-    }
-
     /// Like [`run_call`], with a clone of the value.
     pub async fn run_call<R: Send + 'static, F>(&self, body: impl FnOnce(T) -> F) -> Result<R>
     where
@@ -76,12 +66,7 @@ impl<T> ProcessLocal<T> {
 
     /// For a synchronous call.
     pub fn get(&self) -> Result<&T> {
-        check_process().map(|()| self.get_unchecked())
-    }
-
-    /// For access that takes no lock and needs no other thread.
-    pub fn get_unchecked(&self) -> &T {
-        self.0.as_ref().expect("only `drop` takes the value")
+        check_process().map(|()| self.0.as_ref().expect("only `drop` takes the value"))
     }
 }
 

@@ -70,6 +70,31 @@ class PackageTest(unittest.IsolatedAsyncioTestCase):
             message = (await anext(timeline)).message
             self.assertEqual(message and message.content, content)
 
+    async def test_closed_client_ends_its_calls_and_reads_nothing(self) -> None:
+        alice = await self.create_client("alice", 0)
+        request = await vireo.LinkRequest.create(
+            f"{self.directory}/laptop", self.urls[0], alice.get_account_id()
+        )
+        await alice.approve_link(request.get_code())
+        laptop = await request.wait_for_approval()
+        cursor = await laptop.synchronize()
+        timeline = await laptop.open_timeline(vireo.Cursor(incarnation=2, position=0))
+        running_call = asyncio.ensure_future(timeline.next_entries())
+        await asyncio.sleep(0)
+        await asyncio.gather(laptop.close(), laptop.close())
+        for call in (running_call, timeline.next_entries(), laptop.synchronize()):
+            with self.assertRaises(vireo.Error.Failed) as context:
+                await asyncio.wait_for(call, 10)
+            self.assertEqual(context.exception.code, "closed")
+        self.assertEqual(laptop.get_account_id(), alice.get_account_id())
+
+        bob = await self.create_client("bob", 1)
+        await bob.wait_for_outcome((await bob.send(alice.get_account_id(), b"text")).key)
+        await asyncio.sleep(1)
+        reopened = await vireo.Client.open(f"{self.directory}/laptop")
+        entries = await reopened.read_history(cursor)
+        self.assertEqual([entry.message for entry in entries if entry.message], [])
+
     async def test_cancellation_at_any_suspension_skips_no_entry(self) -> None:
         alice = await self.create_client("alice", 0)
         await alice.wait_for_outcome((await alice.send(alice.get_account_id(), b"text")).key)

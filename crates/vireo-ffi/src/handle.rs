@@ -1,0 +1,67 @@
+//! A client that can be closed while the foreign language still references it.
+
+use std::sync::Arc;
+
+use parking_lot::Mutex;
+use tokio_util::sync::CancellationToken;
+use vireo_client::{AccountId, Client, DeviceId, Error};
+
+use crate::Result;
+use crate::process::{ProcessLocal, run_call};
+
+/// Shared by a client, its timelines and its link request. Only a running call holds a clone of the
+/// library's client, whose connection and tasks end with the last one.
+#[derive(Clone)]
+pub(crate) struct ClientHandle {
+    pub account: AccountId,
+    pub device: DeviceId,
+    state: Arc<ProcessLocal<State>>,
+}
+
+struct State {
+    /// `None` once `close` has started.
+    client: Mutex<Option<Client>>,
+    /// Cancelled when `close` ends, which ends the running calls.
+    closed: CancellationToken,
+}
+
+impl ClientHandle {
+    /// Awaits `future`, unless this process is a forked child.
+    pub async fn create(
+        future: impl Future<Output = vireo_client::Result<Client>> + Send + 'static,
+    ) -> Result<Self> {
+        Ok(run_call(future).await??.into())
+    }
+
+    /// Fails if the client is closed.
+    pub fn get(&self) -> Result<Client> {
+        Ok(self.state.get()?.client.lock().clone().ok_or(Error::Closed)?)
+    }
+
+    /// Like [`run_call`], with a clone of the client. Fails when the client is closed.
+    pub async fn run_call<R: Send + 'static, F>(&self, body: impl FnOnce(Client) -> F) -> Result<R>
+    where
+        F: Future<Output = Result<R>> + Send + 'static,
+    {
+        let (body, closed) = (body(self.get()?), self.state.get()?.closed.clone());
+        run_call(closed.run_until_cancelled_owned(body)).await?.ok_or(Error::Closed)?
+    }
+
+    /// Closes the client, also if this call fails or is cancelled. A second call waits for the first.
+    pub async fn close(&self) -> Result<()> {
+        let state = self.state.get()?;
+        let Some(client) = state.client.lock().take() else {
+            return run_call(state.closed.clone().cancelled_owned()).await;
+        };
+        let _guard = state.closed.clone().drop_guard();
+        Ok(run_call(client.close()).await??)
+    }
+}
+
+impl From<Client> for ClientHandle {
+    fn from(client: Client) -> Self {
+        let (account, device) = (client.account(), client.device());
+        let state = State { client: Mutex::new(Some(client)), closed: CancellationToken::new() };
+        Self { account, device, state: Arc::new(state.into()) }
+    }
+}
