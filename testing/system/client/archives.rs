@@ -1,7 +1,7 @@
 //! Each device reads by itself what a recovery has left at the former home.
 
 use vireo_client::{Client, Cursor, Entry, EntryKind, RepairFailure};
-use vireo_faults::Fault;
+use vireo_faults::{ActiveFault, Fault};
 
 use super::devices::link_device;
 use super::repair::wait_for_texts;
@@ -156,15 +156,15 @@ async fn restored_profile_reads_only_the_part_of_the_archive_that_its_device_has
     assert_eq!(find_message(&restored, "read").await, read_entry);
 }
 
-#[tokio::test]
-async fn restored_profile_continues_after_its_device_has_shown_archived_messages() {
-    let federation = start_federation(3).await;
+/// Leaves "first" and "second" in two archives. Returns the laptop, which has read the new timeline
+/// while both former homes were down, and their outages.
+async fn start_laptop_without_archives(federation: &TestFederation) -> (Client, [ActiveFault; 2]) {
     let phone = federation.create_client("phone", 1).await;
-    link_device(&federation, &phone, "laptop", false).await;
+    link_device(federation, &phone, "laptop", false).await;
     federation.back_up_profile("laptop", "backup");
     for (text, relay_index) in [("first", 2), ("second", 0)] {
         send_text(&phone, phone.account(), text).await;
-        recover_account(&federation, &phone, relay_index).await;
+        recover_account(federation, &phone, relay_index).await;
     }
     // A running sender would resend both messages.
     flush_own_notices(&phone).await;
@@ -175,22 +175,47 @@ async fn restored_profile_continues_after_its_device_has_shown_archived_messages
     );
     let laptop = federation.open_client("laptop").await;
     assert_eq!(read_texts(&laptop).await, ["follows the notices"]);
+    (laptop, [first_outage, second_outage])
+}
+
+#[tokio::test]
+async fn restored_profile_continues_after_its_device_has_shown_archived_messages() {
+    let federation = start_federation(3).await;
+    let (laptop, [first_outage, second_outage]) = start_laptop_without_archives(&federation).await;
     federation.remove_fault(second_outage).await.unwrap();
     wait_for_texts(&laptop, &["follows the notices", "second"]).await;
-    apply_timeout(laptop.synchronize()).await.unwrap();
+    let shown_at = find_message(&laptop, "second").await.cursor;
     drop(laptop);
 
     federation.remove_fault(first_outage).await.unwrap();
+    let login = apply_timeout(federation.start_device_session("backup").get_account()).await;
     let restored = federation.open_client("backup").await;
     // The archives are read after the replay.
     apply_timeout(restored.synchronize()).await.unwrap();
     let texts = read_texts(&restored).await;
-    assert!(
-        texts.contains(&"first".to_owned()),
-        "the restored profile has not read the remaining archive"
-    );
-    // The device has already shown "second", which therefore gets no new position.
-    assert_eq!(texts, ["second", "follows the notices", "first"]);
+    if login.unwrap().acknowledged_position >= shown_at.position {
+        // The device has already shown "second", which therefore gets no new position.
+        assert_eq!(texts, ["second", "follows the notices", "first"]);
+    } else {
+        assert_eq!(texts, ["follows the notices", "first", "second"]);
+    }
+}
+
+#[tokio::test]
+async fn restored_profile_shows_an_archived_message_whose_new_position_is_unacknowledged() {
+    let federation = start_federation(3).await;
+    let (laptop, [first_outage, second_outage]) = start_laptop_without_archives(&federation).await;
+    drop(laptop);
+    federation.remove_fault(second_outage).await.unwrap();
+    // This client does not read its timeline, so it acknowledges nothing.
+    let laptop = federation.open_client("laptop").await;
+    assert_ne!(apply_timeout(laptop.fetch_archive(&federation.get_relay(2).url)).await, Ok(0));
+    apply_timeout(laptop.close()).await.unwrap();
+
+    federation.remove_fault(first_outage).await.unwrap();
+    let restored = federation.open_client("backup").await;
+    apply_timeout(restored.synchronize()).await.unwrap();
+    assert_eq!(read_texts(&restored).await, ["follows the notices", "first", "second"]);
 }
 
 #[tokio::test]

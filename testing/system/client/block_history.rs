@@ -250,7 +250,6 @@ async fn restored_profile_repeats_no_setting_if_its_device_has_used_the_new_home
     apply_timeout(phone.recover_at(&federation.get_relay(0).url, None, &drop)).await.unwrap();
     let subscription = PushService::listen(StatusCode::CREATED).await.to_subscription();
     apply_timeout(phone.set_push_subscription(Some(subscription.clone()))).await.unwrap();
-    flush_own_notices(&phone).await;
     drop(phone);
 
     let restored = federation.open_client("backup").await;

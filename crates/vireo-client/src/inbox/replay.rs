@@ -30,15 +30,13 @@ impl Replay {
         context.review.is_replaying.store(true, Ordering::SeqCst);
         let (own, mut unshown) = (context.to_recipient(), BTreeSet::new());
         let (mut pages, mut cursor) = (PageReader::new(context), stored);
-        // The archives from which this device had shown nothing after their positions.
-        let (mut unread_archives, mut has_placeholder) = (Vec::new(), false);
-        let mut has_unread_placeholder = false;
+        let mut archives = ArchiveProgress::default();
         if stored.incarnation == acknowledged.incarnation {
-            unread_archives = context.profile.read(list_unread_archives).await?;
+            archives.record_report(context.profile.read(list_unread_archives).await?);
         }
         while let Some(items) = pages.read_page(&mut cursor).await? {
             if let Some(Item::Dropped { .. }) = items.first() {
-                unread_archives.clear();
+                archives = ArchiveProgress::default();
             }
             for (notice_cursor, envelope, notice) in items.iter().filter_map(Item::decode_notice) {
                 let is_own = || {
@@ -47,22 +45,17 @@ impl Replay {
                 };
                 match notice {
                     Notice::Unshown { cursors } if is_own() => unshown.extend(cursors),
-                    Notice::UnreadArchives { archives } if is_own() => {
-                        unread_archives = merge_positions(archives, &unread_archives);
-                        has_placeholder = false;
+                    Notice::UnreadArchives { archives: report } if is_own() => {
+                        archives.record_report(report)
                     }
-                    Notice::Placeholder { .. } if is_own() => {
-                        has_placeholder = true;
-                        // The device may not have shown its entry, which must then not keep its old cursor.
-                        has_unread_placeholder |= notice_cursor > acknowledged;
+                    Notice::Placeholder { id } if is_own() => {
+                        archives.record_placeholder(id.into(), notice_cursor <= acknowledged)
                     }
                     _ => {}
                 }
             }
         }
-        if has_placeholder || has_unread_placeholder {
-            unread_archives.clear();
-        }
+        let unread_archives = archives.list_unread();
         let restore = context.profile.write(move |database| {
             restore_former_homes(database, acknowledged.incarnation, unread_archives)
         });
@@ -71,14 +64,81 @@ impl Replay {
     }
 }
 
-/// Raises the positions of `archives` to those in `previous`: a restored outbox can send an old notice again.
-fn merge_positions(
-    mut archives: Vec<(Archive, u64)>,
-    previous: &[(Archive, u64)],
-) -> Vec<(Archive, u64)> {
-    for (archive, position) in &mut archives {
-        let known = previous.iter().filter(|(other, _)| other.incarnation == archive.incarnation);
-        *position = known.map(|(_, position)| *position).fold(*position, u64::max);
+/// How far this device has shown each archive, according to its own notices.
+#[derive(Default)]
+struct ArchiveProgress {
+    /// Each reported archive, and its highest position: a restored outbox can send an old notice again.
+    reported: Vec<(Archive, u64)>,
+    /// The archives of the last report.
+    unfinished: Vec<Archive>,
+    /// The origins of the acknowledged placeholders, whose entries the device has shown.
+    shown: BTreeSet<Cursor>,
+    /// The origins of the other placeholders.
+    unacknowledged: BTreeSet<Cursor>,
+}
+
+impl ArchiveProgress {
+    fn record_report(&mut self, archives: Vec<(Archive, u64)>) {
+        self.unfinished = archives.iter().map(|(archive, _)| *archive).collect();
+        for (archive, position) in archives {
+            match self.reported.iter_mut().find(|(known, _)| *known == archive) {
+                Some((_, highest)) => *highest = position.max(*highest),
+                None => self.reported.push((archive, position)),
+            }
+        }
     }
-    archives
+
+    /// The acknowledged placeholders precede the others.
+    fn record_placeholder(&mut self, origin: Cursor, is_acknowledged: bool) {
+        if is_acknowledged {
+            self.shown.insert(origin);
+        } else if !self.shown.contains(&origin) {
+            self.unacknowledged.insert(origin);
+        }
+    }
+
+    /// Lists the archives that may have entries to show, each with the position that precedes them.
+    fn list_unread(&self) -> Vec<(Archive, u64)> {
+        let find_position = |&(archive, _): &(Archive, u64)| {
+            let incarnation = archive.incarnation;
+            let range =
+                Cursor { incarnation, position: 1 }..=Cursor { incarnation, position: u64::MAX };
+            // The device may not have shown this entry, which must then not keep its old cursor.
+            if let Some(first) = self.unacknowledged.range(range.clone()).next() {
+                return Some((archive, first.position - 1));
+            }
+            let shown = self.shown.range(range).next_back().map_or(0, |last| last.position);
+            let reports =
+                self.reported.iter().filter(|(other, _)| other.incarnation == incarnation);
+            let position = reports.map(|(_, position)| *position).fold(shown, u64::max);
+            self.unfinished.contains(&archive).then_some((archive, position))
+        };
+        self.reported.iter().filter_map(find_position).collect()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use vireo_protocol::RelayId;
+
+    use super::*;
+
+    #[test]
+    fn archive_continues_after_the_last_acknowledged_placeholder() {
+        let [first, second] =
+            [1, 2].map(|incarnation| Archive { relay: RelayId([1; 32]), incarnation });
+        let mut progress = ArchiveProgress::default();
+        progress.record_report(vec![(first, 3), (second, 0)]);
+        progress.record_placeholder(Cursor { incarnation: 2, position: 4 }, true);
+        assert_eq!(progress.list_unread(), [(first, 3), (second, 4)]);
+        progress.record_report(vec![(first, 3)]);
+        assert_eq!(progress.list_unread(), [(first, 3)]);
+        for position in [4, 7, 8] {
+            progress.record_placeholder(Cursor { incarnation: 2, position }, false);
+        }
+        progress.record_report(vec![(first, 2), (second, 9)]);
+        assert_eq!(progress.list_unread(), [(first, 3), (second, 6)]);
+        progress.record_report(vec![(first, 3)]);
+        assert_eq!(progress.list_unread(), [(first, 3), (second, 6)]);
+    }
 }

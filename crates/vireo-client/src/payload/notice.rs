@@ -39,7 +39,7 @@ pub(crate) enum Notice {
     /// From a device to its own account: the timeline entry for its resends.
     Resent { recipient: AccountId, device: DeviceId, keys: Vec<MessageKey> },
     /// From a device to itself: the position for an entry that it has read from an archive.
-    Placeholder { id: [u8; 16] },
+    Placeholder { id: PlaceholderId },
     /// From a device to its own account: it lacks these messages, which a device of `recipient`
     /// lacks too. With `is_requested`, it has refused that device's request.
     NotStored { recipient: AccountId, ids: Vec<MessageId>, is_requested: bool },
@@ -152,3 +152,21 @@ pub(crate) struct BlockObservation {
 
 /// Bounds the work for one notice. An offer of this many messages has 32 KiB.
 pub(crate) const MAX_NOTICE_IDS: usize = 1024;
+
+/// The cursor of an entry in its archive: the incarnation and the position, both big-endian. An
+/// earlier release chose random bytes, which name no archive.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct PlaceholderId(pub [u8; 16]);
+
+impl From<Cursor> for PlaceholderId {
+    fn from(Cursor { incarnation, position }: Cursor) -> Self {
+        Self((u128::from(incarnation) << 64 | u128::from(position)).to_be_bytes())
+    }
+}
+
+impl From<PlaceholderId> for Cursor {
+    fn from(id: PlaceholderId) -> Self {
+        let value = u128::from_be_bytes(id.0);
+        Self { incarnation: (value >> 64) as u64, position: value as u64 }
+    }
+}

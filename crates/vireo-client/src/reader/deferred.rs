@@ -5,7 +5,7 @@
 use rusqlite::Connection;
 use vireo_protocol::{AccountId, Cursor, Timestamp};
 
-use crate::payload::notice::Notice;
+use crate::payload::notice::{Notice, PlaceholderId};
 use crate::payload::{MessageId, Original};
 use crate::profile::history::replace_entry;
 use crate::profile::outbox::{Job, RowId, queue_notice};
@@ -20,28 +20,28 @@ pub(super) fn defer_entry(
     kind: &EntryKind,
     origin: (Cursor, Timestamp),
 ) -> Result<()> {
-    let id = rand::random();
+    let id = PlaceholderId::from(origin.0);
     let sql = "INSERT INTO deferred_entries VALUES (NULL, ?, ?, ?, ?)";
     database
-        .execute_cached(sql, (id, message_id.map(|id| id.0), Encoded(kind), Encoded(origin)))?;
+        .execute_cached(sql, (id.0, message_id.map(|id| id.0), Encoded(kind), Encoded(origin)))?;
     queue_notice(database, account, Notice::Placeholder { id })
 }
 
-/// Returns `None` for the placeholder of another device.
+/// Returns `None` if an earlier placeholder has taken the entry, or if the profile was restored.
 pub(super) fn take_deferred_entry(
     database: &Connection,
-    notice_id: [u8; 16],
+    notice_id: PlaceholderId,
 ) -> Result<Option<(Option<MessageId>, EntryKind)>> {
     let sql = "DELETE FROM deferred_entries WHERE notice_id = ? RETURNING message_id, kind";
-    let row = database.query_rows::<(Option<_>, _)>(sql, [notice_id])?.pop();
+    let row = database.query_rows::<(Option<_>, _)>(sql, [notice_id.0])?.pop();
     Ok(row.map(|(message_id, Encoded(kind))| (message_id.map(MessageId), kind)))
 }
 
 /// Stores an entry at its cursor in the archive, because the home has refused its placeholder for good.
-pub(crate) fn restore_deferred_entry(repairs: Repairs<'_>, notice_id: [u8; 16]) -> Result<()> {
+pub(crate) fn restore_deferred_entry(repairs: Repairs<'_>, notice_id: PlaceholderId) -> Result<()> {
     let database = repairs.database;
     let sql = "SELECT origin FROM deferred_entries WHERE notice_id = ? AND origin IS NOT NULL";
-    let Some((cursor, appended_at)) = database.query_value(sql, [notice_id])? else {
+    let Some((cursor, appended_at)) = database.query_value(sql, [notice_id.0])? else {
         return Ok(());
     };
     let Some((id, mut kind)) = take_deferred_entry(database, notice_id)? else { return Ok(()) };
@@ -57,8 +57,9 @@ pub(crate) fn restore_deferred_entry(repairs: Repairs<'_>, notice_id: [u8; 16]) 
 /// Queues again the placeholders that a gap in the timeline may have lost.
 pub(crate) fn repeat_placeholders(database: &Connection, account: AccountId) -> Result<()> {
     let rows = database.query_rows("SELECT notice_id FROM deferred_entries ORDER BY id", [])?;
-    rows.into_iter()
-        .try_for_each(|(id,)| queue_notice(database, account, Notice::Placeholder { id }))
+    rows.into_iter().try_for_each(|(id,)| {
+        queue_notice(database, account, Notice::Placeholder { id: PlaceholderId(id) })
+    })
 }
 
 /// Returns the outbox row that gives the last deferred entry its position.

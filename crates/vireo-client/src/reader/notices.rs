@@ -59,7 +59,10 @@ impl EntryReader<'_> {
             self.answer_notice(peer, &notice)?;
         }
         match notice {
-            Notice::Placeholder { id } if peer.account == self.recipient.account => {
+            Notice::Placeholder { id }
+                if (peer.account, peer.device)
+                    == (self.recipient.account, self.recipient.device) =>
+            {
                 let Some((id, kind)) = take_deferred_entry(self.database, id)? else {
                     return Ok(EntryKind::Control);
                 };
