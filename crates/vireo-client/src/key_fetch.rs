@@ -1,11 +1,15 @@
 //! Fetching a recipient's device list and prekeys.
 
+use std::sync::Arc;
 use std::time::Duration;
 
-use tokio::time::{Instant, sleep, sleep_until};
-use vireo_protocol::{AccountId, DeviceId, DeviceList, ErrorCode, KeyQuery, Prekey, Signed};
+use tokio::time::{Instant, sleep_until, timeout};
+use vireo_protocol::{
+    AccountId, ApiError, DeviceId, DeviceList, ErrorCode, KeyQuery, Prekey, Signed, Timestamp,
+};
 
 use crate::context::Context;
+use crate::outages::Outage;
 use crate::profile::outbox::RowId;
 use crate::{Error, Result};
 
@@ -15,11 +19,13 @@ pub(crate) struct KeyFetch {
     pub is_optional: bool,
     /// The newest row that waits for the keys.
     pub last_row_id: RowId,
+    /// When the first waiting row started to wait, on the home's clock; `None` for an optional fetch.
+    pub waiting_since: Option<Timestamp>,
 }
 
 #[derive(Clone, Default)]
 pub(crate) struct FetchedKeys {
-    /// The account is unregistered or closed.
+    /// The account is unregistered or closed, or has had no keys for a delivery window.
     pub is_absent: bool,
     /// `None` if an optional fetch got no answer.
     pub devices: Option<Signed<DeviceList>>,
@@ -27,7 +33,8 @@ pub(crate) struct FetchedKeys {
     pub prekeys: Vec<Prekey>,
 }
 
-/// Retries until it succeeds, and calls `on_failure` if the first attempt fails.
+/// Retries until it succeeds, or fails after rows have waited for a delivery window. Calls
+/// `on_failure` if the first attempt fails.
 ///
 /// Queries for an unreachable relay must not delay others, and a device does not know a recipient's
 /// relay. So queries with fewer failures go first, and among them those for the newest messages.
@@ -36,22 +43,49 @@ pub(crate) async fn fetch_keys(
     fetch: &KeyFetch,
     on_failure: impl Fn(),
 ) -> FetchedKeys {
+    let window = context.federation.info().delivery_window();
+    let deadline = fetch.waiting_since.map(|time| time + window);
     let mut failure_count = 0;
+    let (mut own_outage, mut probe_guard) = (None, None);
+    let mut outage: Option<Arc<Outage>> = None;
     loop {
         let permit = context.key_queries.acquire((failure_count, -fetch.last_row_id)).await;
         let started_at = Instant::now();
         let error = match request_keys(context, &fetch.query).await {
-            Ok(keys) => return keys,
+            Ok(keys) => {
+                outage.inspect(|outage| outage.end_outage());
+                return keys;
+            }
             Err(error) => error,
         };
+        // The state has no login if the failure is that of this device's connection.
+        let now = context.get_sender().map(|sender| sender.now);
+        let remaining_time = deadline.zip(now).map(|(deadline, now)| deadline.duration_since(now));
+        if remaining_time == Some(Duration::ZERO) {
+            return FetchedKeys { is_absent: true, ..FetchedKeys::default() };
+        }
         if failure_count == 0 {
             tracing::warn!(account = %fetch.query.account, %error, "retrying a fetch of keys");
             on_failure();
         }
-        let delay = sleep(context.federation.options().compute_retry_delay(failure_count, &error));
-        sleep_until(started_at + MIN_FAILED_QUERY_TIME).await;
-        drop(permit);
-        delay.await;
+        let outage = outage.insert(match &error {
+            Error::Refused(ApiError { route: Some(route), .. }) => {
+                context.outages.join_outage(route.home)
+            }
+            // The next attempt waits for the login.
+            _ if now.is_none() => own_outage.insert(Outage::start()).clone(),
+            _ => own_outage.get_or_insert_with(Outage::start).clone(),
+        });
+        let delay = context.federation.options().compute_retry_delay(failure_count, &error);
+        drop(probe_guard.take());
+        let attempt = outage.wait_for_attempt(delay);
+        let release_permit = async {
+            sleep_until(started_at + MIN_FAILED_QUERY_TIME).await;
+            drop(permit);
+        };
+        let (result, ()) =
+            tokio::join!(timeout(remaining_time.unwrap_or(Duration::MAX), attempt), release_permit);
+        probe_guard = result.ok().flatten();
         failure_count += 1;
     }
 }

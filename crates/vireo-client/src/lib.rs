@@ -41,6 +41,7 @@ mod key_fetch;
 mod maintenance;
 mod omitted_copies;
 mod options;
+mod outages;
 mod outbox;
 mod outcomes;
 mod pages;

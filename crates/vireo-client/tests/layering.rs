@@ -9,7 +9,7 @@ use syn::{ImplItem, Item};
 
 /// From the lowest to the highest. `docs/architecture.md` describes the layers.
 const MODULES: &str = "
-    error entry draft peer device_list priority_semaphore payload
+    error entry draft peer device_list priority_semaphore outages payload
     profile crypto
     copies omitted_copies device_changes blocks repair reader approvals
     session options discovery context

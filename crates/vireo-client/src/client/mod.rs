@@ -115,7 +115,7 @@ impl Client {
     async fn finish_messages(&self) -> Result<()> {
         let review = async {
             match self.inbox.get() {
-                Some(_) => self.context.review_repairs().await,
+                Some(_) => self.context.review_repairs(true).await,
                 None => Ok(()),
             }
         };
@@ -169,6 +169,7 @@ impl Client {
             outbox_wakeup: Notify::new(),
             outcomes: Outcomes::new(),
             key_queries: PrioritySemaphore::new(MAX_CONCURRENT_QUERIES),
+            outages: Default::default(),
             review: Review::default(),
             run: Run::generate(),
         });

@@ -2,11 +2,12 @@
 
 use std::time::Duration;
 
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep};
 use vireo_protocol::{ErrorCode, MessageKey, MessageStatus};
 use vireo_reliability::Backoff;
 
 use crate::context::outcomes::Outcome;
+use crate::outages::compute_outage_delay;
 use crate::profile::sent::{load_status, qualify_failure};
 use crate::{Client, Result, SentStatus};
 
@@ -33,7 +34,7 @@ impl Client {
         self.context.update_unawaited_count(|_| None);
         let poll = async {
             let now = self.context.session.wait_for_relay_time().await?;
-            let mut poll_count = 0;
+            let (mut poll_count, started_at) = (0, Instant::now());
             if let Some(delay) =
                 POLL_BACKOFF.compute_delay(0).checked_sub(now.duration_since(key.timestamp()))
             {
@@ -62,7 +63,8 @@ impl Client {
                 if status.is_resolved() {
                     return Ok(status);
                 }
-                let delay = sleep(POLL_BACKOFF.compute_delay(poll_count));
+                let outage_delay = compute_outage_delay(started_at.elapsed());
+                let delay = sleep(POLL_BACKOFF.compute_delay(poll_count).max(outage_delay));
                 sleep(MIN_PENDING_POLL_TIME).await;
                 drop(permit);
                 delay.await;

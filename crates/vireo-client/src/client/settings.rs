@@ -4,6 +4,7 @@ use rusqlite::Connection;
 use vireo_protocol::{AccountId, AccountRequest, PushSubscription};
 
 use crate::blocks::history::record_block_change;
+use crate::maintenance::recorded_devices::RECORD_TIMEOUT;
 use crate::payload::notice::BlockObservation;
 use crate::profile::settings::StoredSettings;
 use crate::{Client, Result};
@@ -59,6 +60,6 @@ impl Client {
             Ok(())
         };
         self.context.change_settings(AccountRequest::CloseAccount, change).await?;
-        self.context.record_at_directory(federation.sign_closure(account_key)).await
+        self.context.record_at_directory(federation.sign_closure(account_key), RECORD_TIMEOUT).await
     }
 }

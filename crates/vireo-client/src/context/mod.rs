@@ -14,6 +14,7 @@ use vireo_protocol::{AccountId, Cursor, MessageKey, SecretKey};
 use self::outcomes::Outcomes;
 use crate::crypto::ratchets::Run;
 use crate::crypto::sealer::Sender;
+use crate::outages::Outages;
 use crate::peer::Recipient;
 use crate::priority_semaphore::PrioritySemaphore;
 use crate::profile::Profile;
@@ -42,6 +43,8 @@ pub(crate) struct Context {
     pub outbox_wakeup: Notify,
     pub outcomes: Outcomes,
     pub key_queries: PrioritySemaphore,
+    /// The recipients' homes that do not answer key queries.
+    pub outages: Outages,
     pub review: Review,
     pub run: Arc<Run>,
 }

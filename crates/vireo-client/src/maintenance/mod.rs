@@ -3,7 +3,7 @@
 mod approvals;
 mod blocks;
 pub(crate) mod devices;
-mod recorded_devices;
+pub(crate) mod recorded_devices;
 mod route_check;
 mod settings;
 pub(crate) mod standby;

@@ -30,6 +30,10 @@ impl Context {
     /// Gives the directory the profile's list if that has removed a device and is not recorded yet.
     /// Stores the list that the directory had, and returns whether there was one.
     pub async fn record_devices(&self) -> Result<bool> {
+        self.record_devices_within(RECORD_TIMEOUT).await
+    }
+
+    async fn record_devices_within(&self, retry_duration: Duration) -> Result<bool> {
         let (account, now) = (self.account, self.session.wait_for_relay_time().await?);
         let load = self.profile.read(move |database| {
             Ok((load_own_device_list(database, account)?, RecordedList::load(database)?))
@@ -44,7 +48,7 @@ impl Context {
         if !has_removal || is_recorded || list.devices.len() > RecordDeviceList::MAX_DEVICE_COUNT {
             return Ok(false);
         }
-        let previous = self.record_at_directory(RecordDeviceList(list)).await?;
+        let previous = self.record_at_directory(RecordDeviceList(list), retry_duration).await?;
         let previous =
             previous.map(|list| self.federation.verify_device_list(account, list)).transpose()?;
         let store = self.profile.write(move |database| {
@@ -63,12 +67,13 @@ impl Context {
         Ok(())
     }
 
-    /// Repeats `request` for `RECORD_TIMEOUT`, on connections that end with the call.
+    /// Repeats `request` for `retry_duration`, on connections that end with the call.
     pub async fn record_at_directory<R: TypedRequest + Clone>(
         &self,
         request: R,
+        retry_duration: Duration,
     ) -> Result<R::Output> {
-        let (federation, deadline) = (&self.federation, Instant::now() + RECORD_TIMEOUT);
+        let (federation, deadline) = (&self.federation, Instant::now() + retry_duration);
         let directory =
             create_directory_client(&self.get_location().federation, federation.options());
         let attempt = || federation.call_directory(directory.execute_request(request.clone()));
@@ -82,8 +87,11 @@ impl Context {
 
     /// Repeats what an interrupted call, or a restore of the directory, has left unrecorded.
     pub async fn run_device_records(self: Arc<Self>) {
+        let mut retry_duration = RECORD_TIMEOUT;
         loop {
-            if let Err(error) = self.record_devices().await {
+            // Only the first pass retries, so that an outage costs one attempt in each interval.
+            let retry_duration = std::mem::take(&mut retry_duration);
+            if let Err(error) = self.record_devices_within(retry_duration).await {
                 tracing::debug!(%error, "cannot record the device list at the directory");
             }
             tokio::time::sleep(RETRY_INTERVAL).await;
@@ -92,6 +100,6 @@ impl Context {
 }
 
 /// Below a command's default timeout, so that its user gets this error.
-const RECORD_TIMEOUT: Duration = Duration::from_secs(20);
+pub(crate) const RECORD_TIMEOUT: Duration = Duration::from_secs(20);
 const REPEAT_INTERVAL: Duration = Duration::from_hours(24);
 const RETRY_INTERVAL: Duration = Duration::from_mins(10);

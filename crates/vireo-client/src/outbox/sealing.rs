@@ -405,7 +405,12 @@ impl Batch<'_> {
     ) -> Result<KeyFetch> {
         let claim_devices = claimed.iter().map(|device| device.id).collect();
         let last_row_id = table::find_last_queued_row(self.database, account)?;
-        Ok(KeyFetch { query: KeyQuery { account, claim_devices }, is_optional, last_row_id })
+        let waiting_since = match is_optional {
+            true => None,
+            false => table::record_key_wait(self.database, account, self.sender.now)?,
+        };
+        let query = KeyQuery { account, claim_devices };
+        Ok(KeyFetch { query, is_optional, last_row_id, waiting_since })
     }
 
     /// Returns those of `devices` with which a session can start without their home.

@@ -151,7 +151,8 @@ fn open_connection(path: &Path) -> Result<Connection> {
 fn initialize_schema(connection: &Connection, path: &Path) -> Result<()> {
     let version: usize = connection.pragma_query_value(None, "user_version", |row| row.get(0))?;
     match MIGRATIONS.get(version..) {
-        Some([]) => Ok(()),
+        // The copy that `VACUUM INTO` writes has a rollback journal, with which a reader blocks the writer.
+        Some([]) => Ok(connection.execute_batch("PRAGMA journal_mode = WAL")?),
         Some(migrations) => Ok(connection.execute_batch(&format!(
             "PRAGMA auto_vacuum = INCREMENTAL; PRAGMA journal_mode = WAL; BEGIN IMMEDIATE; {} \
              PRAGMA user_version = {FORMAT_VERSION}; COMMIT",
@@ -164,13 +165,14 @@ fn initialize_schema(connection: &Connection, path: &Path) -> Result<()> {
 }
 
 /// The statements that raise a profile from each format version, starting with an empty file.
-pub(crate) const MIGRATIONS: [&str; 6] = [
+pub(crate) const MIGRATIONS: [&str; 7] = [
     include_str!("schema.sql"),
     "ALTER TABLE fallback_prekeys ADD COLUMN fetched_at INTEGER NOT NULL DEFAULT 0;",
     "ALTER TABLE device_lists ADD COLUMN revocations BLOB;",
     include_str!("format_4.sql"),
     concat!(include_str!("format_5_sent.sql"), include_str!("format_5_repair.sql")),
     concat!(include_str!("format_6.sql"), include_str!("format_6_pages.sql")),
+    include_str!("format_7_keys.sql"),
 ];
 const FORMAT_VERSION: usize = MIGRATIONS.len();
 const DATABASE_FILE_NAME: &str = "profile.sqlite";
@@ -267,6 +269,19 @@ mod tests {
         assert!(has_plaintext());
         let _profile = Profile::open(directory.path(), false).await.unwrap();
         assert!(!has_plaintext());
+    }
+
+    #[tokio::test]
+    async fn vacuumed_copy_gets_a_write_ahead_log() {
+        let [original, copy] = [(); 2].map(|()| tempfile::tempdir().unwrap());
+        drop(Profile::open(original.path(), true).await.unwrap());
+        let database = Connection::open(original.path().join(DATABASE_FILE_NAME)).unwrap();
+        database.execute("VACUUM INTO ?", [copy.path().join(DATABASE_FILE_NAME).to_str()]).unwrap();
+        let profile = Profile::open(copy.path(), false).await.unwrap();
+        let mode = profile.read(|database| {
+            Ok(database.pragma_query_value(None, "journal_mode", |row| row.get::<_, String>(0))?)
+        });
+        assert_eq!(mode.await.unwrap(), "wal");
     }
 
     #[tokio::test]

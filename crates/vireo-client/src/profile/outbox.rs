@@ -231,6 +231,18 @@ pub(crate) fn find_last_queued_row(database: &Connection, recipient: AccountId) 
     Ok(database.query_rows(sql, [recipient.0])?.pop().map_or(0, |(id,)| id))
 }
 
+/// Returns since when the first queued row for `recipient` has waited for its keys, by default `now`.
+pub(crate) fn record_key_wait(
+    database: &Connection,
+    recipient: AccountId,
+    now: Timestamp,
+) -> Result<Option<Timestamp>> {
+    let sql = "UPDATE outbox SET keys_awaited_since = coalesce(keys_awaited_since, ?)
+               WHERE id = (SELECT min(id) FROM outbox_queued WHERE recipient = ?)
+               RETURNING keys_awaited_since";
+    Ok(database.query_rows(sql, (now.0, recipient.0))?.pop().map(|(time,)| Timestamp(time)))
+}
+
 /// Loads the first queued row for `recipient` above `after`.
 pub(crate) fn load_queued_row(
     database: &Connection,

@@ -19,7 +19,7 @@ use vireo_protocol::{AccountId, AccountRequest, Cursor, KeyQuery};
 use crate::Result;
 use crate::context::Context;
 use crate::crypto::prekeys::{SuspectPrekeys, create_prekey_upload, raise_upload_sequence};
-use crate::key_fetch::{KeyFetch, fetch_keys};
+use crate::key_fetch::{KeyFetch, fetch_device_list, fetch_keys};
 use crate::profile::device_lists::{
     has_recent_refresh_failure, record_refresh_failure, store_device_list,
 };
@@ -32,7 +32,7 @@ impl Context {
     pub async fn run_repair_reviews(self: Arc<Self>) {
         let mut interval = MIN_REVIEW_INTERVAL;
         loop {
-            if let Err(error) = self.review_repairs().await {
+            if let Err(error) = self.review_repairs(interval < MAX_RETRYING_INTERVAL).await {
                 tracing::debug!(%error, "the review of pending repairs failed");
             }
             sleep(MIN_REVIEW_INTERVAL).await;
@@ -43,7 +43,8 @@ impl Context {
         }
     }
 
-    pub async fn review_repairs(&self) -> Result<()> {
+    /// Unless `may_retry`, it asks each sender's home only once.
+    pub async fn review_repairs(&self, may_retry: bool) -> Result<()> {
         self.replace_suspect_prekeys().await?;
         let senders = self.profile.read(list_senders).await?;
         if senders.is_empty() {
@@ -53,7 +54,8 @@ impl Context {
         let info = self.session.wait_for_login().await?;
         let end = Cursor { incarnation: info.route.incarnation, position: info.last_position };
         if self.profile.read(load_cursor).await? >= end {
-            try_join_all(senders.into_iter().map(|sender| self.review_sender(sender))).await?;
+            try_join_all(senders.into_iter().map(|sender| self.review_sender(sender, may_retry)))
+                .await?;
             self.outbox_wakeup.notify_one();
         }
         Ok(())
@@ -78,15 +80,21 @@ impl Context {
         self.profile.write(|database| SuspectPrekeys(false).store(database)).await
     }
 
-    async fn review_sender(&self, account: AccountId) -> Result<()> {
+    async fn review_sender(&self, account: AccountId, may_retry: bool) -> Result<()> {
         let (own, now) = (self.to_recipient(), self.session.wait_for_relay_time().await?);
         let has_failed =
             self.profile.read(move |database| has_recent_refresh_failure(database, account, now));
         let mut fetched = None;
         if !has_failed.await? {
             let query = KeyQuery { account, claim_devices: Vec::new() };
-            let fetch = KeyFetch { query, is_optional: true, last_row_id: 0 };
-            fetched = Some(timeout(FETCH_TIMEOUT, fetch_keys(self, &fetch, || ())).await.ok());
+            let fetch = KeyFetch { query, is_optional: true, last_row_id: 0, waiting_since: None };
+            let request = async {
+                match may_retry {
+                    true => Some(fetch_keys(self, &fetch, || ()).await),
+                    false => fetch_device_list(self, account).await.ok(),
+                }
+            };
+            fetched = Some(timeout(FETCH_TIMEOUT, request).await.ok().flatten());
         }
         let interval = MIN_REQUEST_INTERVAL.max(self.federation.info().delivery_window() / 4);
         let review = move |database: &Connection| {
@@ -103,5 +111,6 @@ impl Context {
 
 const MIN_REVIEW_INTERVAL: Duration = Duration::from_millis(500);
 const MAX_REVIEW_INTERVAL: Duration = Duration::from_secs(600);
+const MAX_RETRYING_INTERVAL: Duration = Duration::from_secs(30);
 const MIN_REQUEST_INTERVAL: Duration = Duration::from_secs(60);
 const FETCH_TIMEOUT: Duration = Duration::from_secs(10);

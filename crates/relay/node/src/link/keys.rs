@@ -34,14 +34,24 @@ impl Leader {
         };
         loop {
             relay.routes.update_route(route);
+            let report_outage = |cause| {
+                self.look_up_route(vireo_core::REFRESH_LOOKUP_ID, account);
+                let detail = format!("{}, the home of {account}, {cause}", route.home);
+                // The route lets a device retry once for all of its recipients at that relay.
+                ApiError::new(ErrorCode::Unavailable, detail).with_route(route)
+            };
+            if relay.config.peers.blocklist.contains(&route.home) {
+                return Err(report_outage("is on this relay's blocklist"));
+            }
             let error = match self.request_keys(route.home, query.clone()).await {
-                Err(error)
+                None => return Err(report_outage("does not answer")),
+                Some(Err(error))
                     if error.code != ErrorCode::AccountClosed
                         && error.code != ErrorCode::TooLarge =>
                 {
                     error
                 }
-                result => return result,
+                Some(result) => return result,
             };
             let newer_route =
                 error.route.filter(|newer| newer.account == account && newer.rank() > route.rank());
@@ -76,11 +86,12 @@ impl Leader {
         });
     }
 
+    /// Returns `None` if `home` does not answer.
     async fn request_keys(
         self: &Arc<Self>,
         home: RelayId,
         query: KeyQuery,
-    ) -> Result<KeyBundle, ApiError> {
+    ) -> Option<Result<KeyBundle, ApiError>> {
         let peer = self.links.get_peer(home);
         let send_request = |id| self.send_frame(home, LinkFrame::KeyRequest(id, query));
         // Unlike the transit time, this does not grow while the peer is silent.
@@ -118,9 +129,13 @@ impl KeyRequests {
         send_request: impl FnOnce(u64),
         round_trip: Duration,
         get_transit_time: impl Fn() -> Duration,
-    ) -> Result<KeyBundle, ApiError> {
+    ) -> Option<Result<KeyBundle, ApiError>> {
         let (sender, mut receiver) = oneshot::channel();
-        let (request_id, waiting_count) = self.add_request(sender)?;
+        let Some((request_id, waiting_count)) = self.add_request(sender) else {
+            let error =
+                ApiError::new(ErrorCode::Overloaded, "too many key queries wait for the peer");
+            return (!self.is_failing.load(Relaxed)).then_some(Err(error));
+        };
         send_request(request_id);
         let sent_at = Instant::now();
         let get_deadline = || {
@@ -141,25 +156,19 @@ impl KeyRequests {
         };
         self.requests.lock().remove(request_id);
         self.is_failing.store(response.is_none(), Relaxed);
-        response.unwrap_or_else(|| {
-            Err(ApiError::new(ErrorCode::Unavailable, "the peer did not answer"))
-        })
+        response
     }
 
-    /// Returns the request's id, and the number of earlier requests that wait.
-    fn add_request(&self, sender: KeyReply) -> Result<(u64, usize), ApiError> {
+    /// Returns the request's id, and the number of earlier requests that wait; `None` at the limit.
+    fn add_request(&self, sender: KeyReply) -> Option<(u64, usize)> {
         let max_count =
             if self.is_failing.load(Relaxed) { MAX_KEY_PROBES } else { MAX_KEY_REQUESTS };
         let mut requests = self.requests.lock();
         if requests.len() >= max_count {
             requests.retain(|sender| !sender.is_closed());
         }
-        if requests.len() >= max_count {
-            let detail = "too many key queries wait for the peer";
-            return Err(ApiError::new(ErrorCode::Overloaded, detail));
-        }
         let waiting_count = requests.len();
-        Ok((requests.insert(sender), waiting_count))
+        (waiting_count < max_count).then(|| (requests.insert(sender), waiting_count))
     }
 }
 
@@ -182,13 +191,12 @@ mod tests {
 
     use super::*;
 
-    /// Starts 96 queries, and returns how long each took and its error code.
-    async fn run_requests(requests: &KeyRequests) -> Vec<(Duration, ErrorCode)> {
+    /// Starts 96 queries, and returns how long each took and its answer's error code.
+    async fn run_requests(requests: &KeyRequests) -> Vec<(Duration, Option<ErrorCode>)> {
         let started_at = Instant::now();
         join_all((0..96).map(async |_| {
-            let error =
-                requests.run_request(drop, Duration::ZERO, || Duration::ZERO).await.unwrap_err();
-            (started_at.elapsed(), error.code)
+            let answer = requests.run_request(drop, Duration::ZERO, || Duration::ZERO).await;
+            (started_at.elapsed(), answer.map(|answer| answer.unwrap_err().code))
         }))
         .await
     }
@@ -211,6 +219,6 @@ mod tests {
             }
         };
         let (results, ()) = tokio::join!(run_requests(&requests), answer_others);
-        assert_eq!(results, [(KEY_REQUEST_TIMEOUT, ErrorCode::Unavailable); 96]);
+        assert_eq!(results, [(KEY_REQUEST_TIMEOUT, None); 96]);
     }
 }
