@@ -9,8 +9,8 @@ use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
-use serde::de::DeserializeOwned;
-use serde::{Deserialize, Serialize};
+use serde::de::{DeserializeOwned, Error as _};
+use serde::{Deserialize, Deserializer, Serialize};
 use vireo_protocol::{FederationId, FederationInfo, SecretKey};
 
 pub use crate::machine::read_machine_tags;
@@ -22,7 +22,20 @@ pub fn load_toml<T: DeserializeOwned>(path: &Path) -> Result<T, ConfigError> {
         let offset = error.span().map_or(0, |span| span.start);
         let line = text.bytes().take(offset).filter(|&byte| byte == b'\n').count() + 1;
         let key = key.map(|key| format!(", key `{key}`")).unwrap_or_default();
-        ConfigError::new_invalid(path, format!("line {line}{key}: {}", error.message()))
+        let message = error.message();
+        // The span of a missing key is its table, which for the root table is line 1.
+        if key.is_empty() && message.starts_with("missing field") {
+            return ConfigError::new_invalid(path, message);
+        }
+        let line_text = text.lines().nth(line - 1).unwrap_or_default();
+        let space = line_text
+            .chars()
+            .find(|item| !item.is_ascii() && (item.is_whitespace() || *item == '\u{200b}'));
+        let hint = space.map(|space| {
+            format!("; the line has the space U+{:04X}, expected U+0020", u32::from(space))
+        });
+        let hint = hint.unwrap_or_default();
+        ConfigError::new_invalid(path, format!("line {line}{key}: {message}{hint}"))
     };
     let document =
         toml::Deserializer::parse(&text).map_err(|error| describe_error(&error, None))?;
@@ -37,6 +50,13 @@ pub fn read_text_file(path: &Path) -> Result<String, ConfigError> {
     let text = fs::read_to_string(path)
         .map_err(|cause| ConfigError::Read { path: path.to_owned(), cause })?;
     Ok(text.trim_start_matches('\u{feff}').to_owned())
+}
+
+/// Refuses an empty path, which would mean the config file's directory.
+pub fn deserialize_path<'de, D: Deserializer<'de>>(deserializer: D) -> Result<PathBuf, D::Error> {
+    let path =
+        Some(PathBuf::deserialize(deserializer)?).filter(|path| !path.as_os_str().is_empty());
+    path.ok_or_else(|| D::Error::custom("the path is empty; the config file's directory is \".\""))
 }
 
 /// Interprets a relative `path` as relative to the directory of the file `config_path`.
@@ -251,6 +271,15 @@ mod tests {
         assert!(error.to_string().contains("line 3, key `delivery_window`"), "{error}");
         let error = edit_federation_file(|text| text + "color = 1\n").unwrap_err();
         assert!(error.to_string().contains("line 5, key `color`"), "{error}");
+        let error = edit_federation_file(|text| text.replace("id =", "id\u{a0}=")).unwrap_err();
+        assert!(error.to_string().contains("U+00A0"), "{error}");
+        let error = edit_federation_file(|text| text.replace("id =", "# id =")).unwrap_err();
+        assert!(
+            error.to_string().ends_with(": missing field `id`")
+                && !error.to_string().contains("line"),
+            "{error}"
+        );
+        assert!(deserialize_path(toml::Value::from("")).is_err());
     }
 
     fn edit_federation_file(edit: fn(String) -> String) -> Result<FederationInfo, ConfigError> {

@@ -20,6 +20,7 @@ pub struct DirectoryConfig {
     /// The federation's secret key, which all directory nodes share.
     pub key_file: PathBuf,
     /// The node's store.
+    #[serde(deserialize_with = "vireo_config::deserialize_path")]
     pub data_directory: PathBuf,
     /// The socket address on which the node accepts relays and devices.
     pub listen: SocketAddr,

@@ -24,6 +24,7 @@ use crate::{HostConfig, HostOptions, MirrorHost};
 #[serde(deny_unknown_fields)]
 pub struct StandaloneConfig {
     /// The directory of the mirrored data.
+    #[serde(deserialize_with = "vireo_config::deserialize_path")]
     pub data_directory: PathBuf,
     /// The file with the mirror's own secret key.
     pub key_file: PathBuf,

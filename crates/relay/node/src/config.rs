@@ -22,6 +22,7 @@ use vireo_transport::DialPolicy;
 #[serde(deny_unknown_fields)]
 pub struct RelayConfig {
     /// The directory of the store.
+    #[serde(deserialize_with = "vireo_config::deserialize_path")]
     pub data_directory: PathBuf,
     /// The file with the relay's secret key.
     pub key_file: PathBuf,

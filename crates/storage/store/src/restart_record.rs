@@ -123,6 +123,7 @@ fn create_file(name: &str) -> io::Result<File> {
 
 /// Any user can create the directory first, so its owner and mode are checked.
 fn open_directory() -> io::Result<PathBuf> {
+    check_memory_file_system(MEMORY_FILE_SYSTEM)?;
     let user_id = rustix::process::geteuid().as_raw();
     let directory = Path::new(MEMORY_FILE_SYSTEM).join(format!("vireo-records-{user_id}"));
     match DirBuilder::new().mode(0o700).create(&directory) {
@@ -137,6 +138,17 @@ fn open_directory() -> io::Result<PathBuf> {
         )));
     }
     Ok(directory)
+}
+
+/// In a chroot, `path` can be on a disk, where an unsynced and outdated record would survive a reboot.
+fn check_memory_file_system(path: &str) -> io::Result<()> {
+    const TMPFS_MAGIC: u32 = 0x0102_1994;
+    match rustix::fs::statfs(path)?.f_type as u32 {
+        TMPFS_MAGIC => Ok(()),
+        magic => Err(io::Error::other(format!(
+            "{path} has the file system type {magic:#x}, expected tmpfs"
+        ))),
+    }
 }
 
 /// Removes the records whose names end with `suffix` if their nodes have not run for `retention`. A running
@@ -187,6 +199,13 @@ const RETENTION: Duration = Duration::from_hours(7 * 24);
 #[cfg(all(test, target_os = "linux"))]
 mod tests {
     use super::*;
+
+    #[test]
+    fn file_system_other_than_tmpfs_is_refused() {
+        assert!(
+            check_memory_file_system("/proc").unwrap_err().to_string().contains("expected tmpfs")
+        );
+    }
 
     #[test]
     fn value_of_the_last_owner_remains_until_the_machine_reboots() {

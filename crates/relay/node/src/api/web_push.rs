@@ -146,7 +146,7 @@ impl PushClient {
             .context("vapid_key is not a P-256 secret key")?;
         let claims = json!({
             "aud": url.origin().ascii_serialization(),
-            "exp": (Timestamp::now() + TOKEN_LIFETIME).0 / 1000,
+            "exp": compute_token_expiry_s(Timestamp::now()),
             "sub": self.relay_url,
         });
         let parts = [json!({ "typ": "JWT", "alg": "ES256" }), claims];
@@ -156,6 +156,12 @@ impl PushClient {
         let public_key = BASE64_URL_SAFE_NO_PAD.encode(key.verifying_key().to_sec1_bytes());
         Ok(format!("vapid t={content}.{signature}, k={public_key}"))
     }
+}
+
+/// Apple's service accepts one new token an hour. Signatures are deterministic, so a token changes
+/// only with this value.
+fn compute_token_expiry_s(now: Timestamp) -> u64 {
+    (now.0 / 1000).next_multiple_of(TOKEN_INTERVAL.as_secs()) + TOKEN_INTERVAL.as_secs()
 }
 
 /// Returns an encrypted body if the fragment of `url` has the subscription's `p256dh` and `auth`.
@@ -231,7 +237,8 @@ const MAX_REQUESTS_PER_ACCOUNT: usize = 8;
 const MAX_SEMAPHORE_COUNT: usize = 10_000;
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(10);
 const TIME_TO_LIVE: Duration = Duration::from_secs(24 * 3600);
-const TOKEN_LIFETIME: Duration = Duration::from_secs(12 * 3600);
+/// A token is valid for once to twice this long.
+const TOKEN_INTERVAL: Duration = Duration::from_hours(6);
 const MAX_RETRY_DELAY: Duration = Duration::from_hours(1);
 /// Apple's service decodes it as base64url, so its length must be a multiple of 4.
 const TOPIC: &str = "wake";
@@ -259,6 +266,17 @@ mod tests {
             let delay = parse_retry_after(&headers, SystemTime::UNIX_EPOCH);
             assert_eq!(delay, expected.map(Duration::from_secs), "{text}");
         }
+    }
+
+    #[tokio::test]
+    async fn token_changes_once_in_six_hours() {
+        let expiry_times_s =
+            [1, 21_600, 21_601].map(|time_s| compute_token_expiry_s(Timestamp(time_s * 1000)));
+        assert_eq!(expiry_times_s, [43_200, 43_200, 64_800]);
+        let client = PushClient::new(DialPolicy::default(), String::new()).unwrap();
+        let url = Url::parse("https://push.example/device").unwrap();
+        let tokens = [(); 3].map(|()| client.build_authorization(&url, &[7; 32]).unwrap());
+        assert!(tokens[0] == tokens[1] || tokens[1] == tokens[2], "{tokens:?}");
     }
 
     #[test]
