@@ -3,13 +3,13 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use tokio::time::{Instant, sleep_until, timeout};
+use tokio::time::{Instant, sleep, sleep_until, timeout};
 use vireo_protocol::{
-    AccountId, ApiError, DeviceId, DeviceList, ErrorCode, KeyQuery, Prekey, Signed, Timestamp,
+    AccountId, DeviceId, DeviceList, ErrorCode, KeyQuery, Prekey, Signed, Timestamp,
 };
 
 use crate::context::Context;
-use crate::outages::Outage;
+use crate::outages::{Outage, compute_outage_delay};
 use crate::profile::outbox::RowId;
 use crate::{Error, Result};
 
@@ -46,7 +46,7 @@ pub(crate) async fn fetch_keys(
     let window = context.federation.info().delivery_window();
     let deadline = fetch.waiting_since.map(|time| time + window);
     let mut failure_count = 0;
-    let (mut own_outage, mut probe_guard) = (None, None);
+    let (mut failing_since, mut probe_guard) = (None, None);
     let mut outage: Option<Arc<Outage>> = None;
     loop {
         let permit = context.key_queries.acquire((failure_count, -fetch.last_row_id)).await;
@@ -68,17 +68,19 @@ pub(crate) async fn fetch_keys(
             tracing::warn!(account = %fetch.query.account, %error, "retrying a fetch of keys");
             on_failure();
         }
-        let outage = outage.insert(match &error {
-            Error::Refused(ApiError { route: Some(route), .. }) => {
-                context.outages.join_outage(route.home)
-            }
-            // The next attempt waits for the login.
-            _ if now.is_none() => own_outage.insert(Outage::start()).clone(),
-            _ => own_outage.get_or_insert_with(Outage::start).clone(),
-        });
-        let delay = context.federation.options().compute_retry_delay(failure_count, &error);
+        let mut delay = context.federation.options().compute_retry_delay(failure_count, &error);
         drop(probe_guard.take());
-        let attempt = outage.wait_for_attempt(delay);
+        outage = now.map(|_| context.outages.join_outage(error.to_string()));
+        let attempt = async {
+            let Some(outage) = &outage else {
+                sleep(delay).await;
+                return None;
+            };
+            // This also bounds the attempts if the error changes with each.
+            let failing_time = failing_since.get_or_insert_with(Instant::now).elapsed();
+            delay = delay.max(compute_outage_delay(failing_time));
+            outage.wait_for_attempt(delay).await
+        };
         let release_permit = async {
             sleep_until(started_at + MIN_FAILED_QUERY_TIME).await;
             drop(permit);

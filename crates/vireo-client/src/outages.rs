@@ -8,7 +8,6 @@ use parking_lot::Mutex;
 use tokio::sync::OwnedMutexGuard;
 use tokio::time::{Instant, sleep, timeout};
 use tokio_util::sync::CancellationToken;
-use vireo_protocol::RelayId;
 
 /// Returns the delay before the next attempt, once the attempts have failed for `duration`. It
 /// lengthens the outage by at most an eighth.
@@ -16,19 +15,22 @@ pub(crate) fn compute_outage_delay(duration: Duration) -> Duration {
     (duration / 8).min(MAX_OUTAGE_DELAY)
 }
 
-/// The relays for which requests wait. Holds at most one live entry for each waiting request.
+/// The outages for which requests wait, by the text of their error. Each has a waiting request.
 #[derive(Default)]
-pub(crate) struct Outages(Mutex<HashMap<RelayId, Weak<Outage>>>);
+pub(crate) struct Outages(Mutex<HashMap<String, Weak<Outage>>>);
 
 impl Outages {
-    /// Returns the current outage of `relay`, or starts one.
-    pub fn join_outage(&self, relay: RelayId) -> Arc<Outage> {
+    /// Returns the current outage with `cause`, or starts one.
+    pub fn join_outage(&self, cause: String) -> Arc<Outage> {
         let mut outages = self.0.lock();
-        let current = outages.get(&relay).and_then(Weak::upgrade);
-        current.filter(|outage| !outage.ended.is_cancelled()).unwrap_or_else(|| {
-            let outage = Outage::start();
+        if outages.len() == outages.capacity() {
             outages.retain(|_, outage| outage.strong_count() > 0);
-            outages.insert(relay, Arc::downgrade(&outage));
+        }
+        let current = outages.get(&cause).and_then(Weak::upgrade);
+        current.filter(|outage| !outage.ended.is_cancelled()).unwrap_or_else(|| {
+            let (probe, ended) = Default::default();
+            let outage = Arc::new(Outage { started_at: Instant::now(), probe, ended });
+            outages.insert(cause, Arc::downgrade(&outage));
             outage
         })
     }
@@ -43,11 +45,6 @@ pub(crate) struct Outage {
 }
 
 impl Outage {
-    pub fn start() -> Arc<Self> {
-        let (probe, ended) = Default::default();
-        Arc::new(Self { started_at: Instant::now(), probe, ended })
-    }
-
     /// Waits until the caller may retry. It holds the result during its attempt.
     pub async fn wait_for_attempt(&self, min_delay: Duration) -> Option<OwnedMutexGuard<()>> {
         let wait_for_probe = async {
@@ -83,7 +80,7 @@ mod tests {
         let (outages, started_at) = (Outages::default(), Instant::now());
         let failure_times = RefCell::new(Vec::new());
         let run_request = async |_| {
-            let outage = outages.join_outage(RelayId([1; 32]));
+            let outage = outages.join_outage("cause".to_owned());
             loop {
                 let _guard = outage.wait_for_attempt(Duration::from_secs(1)).await;
                 if started_at.elapsed() >= duration {

@@ -224,3 +224,36 @@ async fn waiting_for_many_outcomes_stays_within_the_rate_limit() {
     federation.remove_fault(outage).await.unwrap();
     assert_eq!(apply_timeout(outcomes).await.unwrap(), [MessageStatus::Delivered; 1900]);
 }
+
+#[tokio::test]
+async fn first_message_to_a_blocked_relay_expires() {
+    let federation = TestFederation::start_with(2, |spec| {
+        spec.cluster.disable_mirrors();
+        spec.cluster.delivery_window = SHORT_PERIOD;
+    })
+    .await;
+    let (node, bob) = (federation.get_node(0), federation.create_client("bob", 1).await);
+    let blocked = federation.get_relay(1).id.to_string();
+    node.kill().await.unwrap();
+    node.update_config(toml::toml! { peers.blocklist = [blocked] }).unwrap();
+    node.start().unwrap();
+    let alice = federation.create_client("alice", 0).await;
+    alice.enqueue(vec![Draft::new(bob.account(), "text")]).await.unwrap();
+    wait_until(async || {
+        alice.last_error().is_some_and(|error| error.to_string().contains("blocklist"))
+    })
+    .await;
+    drop(alice);
+
+    // No process lasts for a whole window.
+    wait_until(async || {
+        let alice = federation.open_client("alice").await;
+        let entries = super::read_entries(&alice).await;
+        apply_timeout(alice.close()).await.unwrap();
+        entries.iter().any(|kind| {
+            matches!(kind, EntryKind::Expired { recipient, .. } if *recipient == bob.account())
+        })
+    })
+    .await;
+    assert!(federation.open_client("alice").await.list_outbox().await.unwrap().is_empty());
+}

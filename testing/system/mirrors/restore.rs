@@ -336,7 +336,6 @@ async fn rolled_back_directory_does_not_roll_back_the_relay() {
     directory.start().unwrap();
     node.start().unwrap();
     messages.assert_complete().await;
-    wait_for_repair_end(directory).await;
     find_mirror(&federation).await;
     messages.assert_survives_erasure(&federation).await;
 }

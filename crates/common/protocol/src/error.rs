@@ -14,8 +14,7 @@ pub struct ApiError {
     pub code: ErrorCode,
     /// The cause, for people.
     pub detail: String,
-    /// The account's newer route, with `moved` and `route_conflict`. With `unavailable`, the route of a
-    /// key query's account whose home cannot be reached.
+    /// The account's newer route, with `moved` and `route_conflict`.
     pub route: Option<Box<CommittedRoute>>,
     /// The suggested delay before a retry.
     pub retry_after_ms: Option<u32>,

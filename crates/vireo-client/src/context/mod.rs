@@ -43,7 +43,7 @@ pub(crate) struct Context {
     pub outbox_wakeup: Notify,
     pub outcomes: Outcomes,
     pub key_queries: PrioritySemaphore,
-    /// The recipients' homes that do not answer key queries.
+    /// The causes for which key queries fail.
     pub outages: Outages,
     pub review: Review,
     pub run: Arc<Run>,

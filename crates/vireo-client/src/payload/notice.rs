@@ -130,7 +130,7 @@ impl Notice {
 }
 
 /// A relay that was a home in `incarnation`. Only the last one has the archive.
-#[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Archive {
     pub relay: RelayId,
     pub incarnation: u64,

@@ -36,9 +36,9 @@ impl Leader {
             relay.routes.update_route(route);
             let report_outage = |cause| {
                 self.look_up_route(vireo_core::REFRESH_LOOKUP_ID, account);
-                let detail = format!("{}, the home of {account}, {cause}", route.home);
-                // The route lets a device retry once for all of its recipients at that relay.
-                ApiError::new(ErrorCode::Unavailable, detail).with_route(route)
+                // A device retries only one of the queries that get equal errors.
+                let detail = format!("{}, the account's home, {cause}", route.home);
+                ApiError::new(ErrorCode::Unavailable, detail)
             };
             if relay.config.peers.blocklist.contains(&route.home) {
                 return Err(report_outage("is on this relay's blocklist"));
