@@ -1,0 +1,13 @@
+# CI as a graph of steps
+
+**Problem.** A run took 35 minutes on 32 cores. Its phases ran in turn, it built the wheel twice, and the first failure ended it.
+
+| Decision | Alternative | Reason |
+|---|---|---|
+| Steps declare dependencies in `.ci/run`, and 80 lines of shell start them | `make -k -j` | The commands stay in one readable list, and the report has each step's time, CPU time and log. |
+| nextest runs all Rust tests in one pool | `cargo test`, which runs 51 binaries in turn | Only one binary used all cores. |
+| Lints, old releases and `cargo-deny` compile at `nice 19`, each in its own target directory | A barrier between compiling and testing | Cargo locks a target directory. One old release alone is 31 CPU-minutes, and most tests need none. |
+| The scripts that start old releases are a separate step | One pool | The others need not wait for those builds. |
+
+Bash starts a background job with SIGINT ignored, which its children inherit. The steps therefore run under `env --default-signal`.
+The wheel takes 22 CPU-minutes, because maturin builds the binding generator with another profile.
