@@ -1,4 +1,4 @@
-//! A relay's threads: one while it is quiet, and a pool with one for each core under load.
+//! The threads of a relay's Tokio tasks: one while it is quiet, and one for each core under load.
 //!
 //! A work-stealing runtime wakes several threads for each event, which costs a quiet relay more
 //! than its messages do. Each task that calls [`follow_load`] therefore moves between a

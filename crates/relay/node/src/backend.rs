@@ -13,11 +13,16 @@ use vireo_protocol::{
 };
 
 use crate::Relay;
+use crate::event_loop::EventLoops;
 use crate::relay::create_no_lease_error;
 
 impl Backend for Relay {
     fn sessions(&self) -> &Sessions {
         &self.sessions
+    }
+
+    fn event_loops(&self) -> &EventLoops {
+        &self.event_loops
     }
 
     fn get_info(&self) -> Result<RelayInfo, ApiError> {

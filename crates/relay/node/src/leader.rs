@@ -17,10 +17,9 @@ use vireo_transport::threads::follow_load;
 
 use crate::Relay;
 use crate::drain::run_drain;
-use crate::link::Links;
-use crate::partition::{
-    Completion, ServingRole, SharedQueue, release_batches, run_partition, wait_for_barriers,
-};
+use crate::event_loop::Task;
+use crate::link::{self, Links};
+use crate::partition::{Completion, Releaser, Runner, ServingRole, SharedQueue, wait_for_barriers};
 use crate::relay::create_not_leader_error;
 use crate::takeover::Exports;
 
@@ -31,7 +30,7 @@ pub struct Leader {
     pub(crate) commit_queue: CommitQueue,
     pub(crate) invites: Arc<Invites>,
     pub(crate) exports: Exports,
-    pub(crate) input_queues: Vec<SharedQueue>,
+    pub(crate) input_queues: Vec<Arc<SharedQueue>>,
     /// For each partition, see [`vireo_core::Host::set_reserved_bytes`].
     pub(crate) import_reservations: Vec<AtomicU64>,
     lookups: mpsc::Sender<(u64, AccountId)>,
@@ -50,13 +49,13 @@ impl Leader {
         let (operations, operation_receiver) = mpsc::channel(MAX_QUEUED_DIRECTORY_REQUESTS);
         let (own_id, descriptors) = (relay.id, relay.descriptors.clone());
         let leader = Arc::new(Self {
-            links: Links::new(own_id, relay.core_count, move |id| {
+            links: Links::new(own_id, relay.core_count, relay.partition_count, move |id| {
                 id == own_id || descriptors.get_cached(id).is_some()
             }),
             commit_queue: commit_queue.clone(),
             exports: Exports::default(),
             invites: Arc::new(Invites::new(commit_queue.create_writer(), relay.clone())),
-            input_queues: (0..relay.partition_count).map(|_| SharedQueue::default()).collect(),
+            input_queues: (0..relay.partition_count).map(|_| Arc::default()).collect(),
             import_reservations: (0..relay.partition_count).map(|_| AtomicU64::new(0)).collect(),
             relay,
             lookups,
@@ -70,20 +69,17 @@ impl Leader {
         let mut tasks = JoinSet::new();
         for index in 0..leader.input_queues.len() {
             // The congestion limit of the writer bounds this channel.
-            let (sender, receiver) = mpsc::unbounded_channel();
+            let (sender, durable_batches) = mpsc::unbounded_channel();
             let partition =
                 Partition::new(leader.relay.core_config.clone(), index, leader.partition_count());
             let (role, writer) =
                 (ServingRole::new(leader.clone(), index, sender), commit_queue.create_writer());
-            let owner = leader.clone();
-            tasks.spawn(leader.bind_task(async move {
-                // A task of its own would wait behind every runnable socket of an overloaded relay.
-                tokio::select! {
-                    biased;
-                    () = release_batches(owner.clone(), receiver) => {}
-                    () = run_partition(partition, role, &owner.input_queues[index], writer) => {}
-                }
-            }));
+            let runner = Runner::new(partition, role, leader.input_queues[index].clone(), writer);
+            let releaser = Releaser { leader: leader.clone(), durable_batches };
+            let link_writer = link::Writer::new(leader.links.write_queue.clone());
+            tasks.spawn(leader.bind_task(leader.run_on_loop(index, runner)));
+            tasks.spawn(leader.bind_task(leader.run_on_loop(index, releaser)));
+            tasks.spawn(leader.bind_task(leader.run_on_loop(index, link_writer)));
         }
         tasks.spawn(leader.bind_task(leader.clone().send_lookups(lookup_receiver)));
         tasks.spawn(leader.bind_task(leader.clone().send_operations(operation_receiver)));
@@ -100,7 +96,7 @@ impl Leader {
 
     pub(crate) async fn stop_tasks(&self) {
         self.ending.cancel();
-        self.input_queues.iter().for_each(SharedQueue::close);
+        self.input_queues.iter().for_each(|queue| queue.close());
         self.tracker.close();
         self.tracker.wait().await;
     }
@@ -108,6 +104,15 @@ impl Leader {
     /// Runs `task` until it finishes or the term ends.
     pub(crate) fn spawn_task(&self, task: impl Future<Output = ()> + Send + 'static) {
         tokio::spawn(self.bind_task(task));
+    }
+
+    /// Starts `task` on loop `index`. Dropping the result cancels it, and the term's end waits for that.
+    pub(crate) fn run_on_loop<T: Task>(
+        &self,
+        index: usize,
+        task: T,
+    ) -> impl Future<Output = ()> + use<T> {
+        self.relay.event_loops.run_task(index, task, self.tracker.token())
     }
 
     /// Queues the input that `create_input` builds from a request id, and answers through `reply`.

@@ -12,6 +12,7 @@ mod descriptor;
 mod directory;
 mod directory_repair;
 pub mod drain;
+mod event_loop;
 mod federation_check;
 mod latency;
 mod leader;

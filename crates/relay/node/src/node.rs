@@ -47,6 +47,7 @@ pub async fn run(
     services.shutdown().await;
     relay.replica.shut_down().await;
     relay.evidence.save_evidence().await;
+    relay.event_loops.stop().await;
     result
 }
 

@@ -19,6 +19,7 @@ use vireo_protocol::{
 use vireo_replication::{ExternalLog, Replica, ReplicaOptions};
 use vireo_transport::{Dialer, Identity};
 
+use crate::event_loop::EventLoops;
 use crate::latency::PhaseDurations;
 use crate::metrics::Metrics;
 use crate::mirror::{Mirroring, open_replica};
@@ -32,6 +33,8 @@ pub struct Relay {
     /// The number of cores that the node may use, which sizes its caches and link credits.
     pub(crate) core_count: usize,
     pub(crate) partition_count: usize,
+    /// One for each partition.
+    pub(crate) event_loops: EventLoops,
     pub(crate) key: SecretKey,
     pub(crate) id: RelayId,
     pub(crate) federation: FederationId,
@@ -86,13 +89,15 @@ impl Relay {
             .await;
         let descriptors = DescriptorCache::new(directory.clone());
         let core_count = std::thread::available_parallelism().map_or(1, usize::from);
+        // Only a power of two gives each partition the same number of slots.
+        let partition_count = core_count.next_power_of_two().min(SLOT_COUNT);
         let relay = Self {
             core_config: config
                 .limits
                 .apply_to(vireo_core::Config::new(key.to_id(), federation.delivery_window())),
             core_count,
-            // Only a power of two gives each partition the same number of slots.
-            partition_count: core_count.next_power_of_two().min(SLOT_COUNT),
+            partition_count,
+            event_loops: EventLoops::start(partition_count)?,
             id: key.to_id(),
             federation: federation.id,
             mirroring: Mirroring::start(&config, &key, &replica, &directory, &descriptors)?,

@@ -9,11 +9,15 @@ use vireo_protocol::{
 };
 
 use crate::api::{Invites, Reply, Sessions};
+use crate::event_loop::EventLoops;
 
 /// A relay node. It verifies the signatures of what it is given, and no method blocks.
 pub trait Backend: Send + Sync + 'static {
     /// Returns the sessions to which the node pushes. It closes them when it stops serving.
     fn sessions(&self) -> &Sessions;
+
+    /// Returns the loops that serve the WebSockets. Each runs the partition with its index.
+    fn event_loops(&self) -> &EventLoops;
 
     /// Describes the relay, or tells why this node does not serve devices now.
     fn get_info(&self) -> Result<RelayInfo, ApiError>;

@@ -1,6 +1,8 @@
 //! Authenticates and routes the requests of one WebSocket connection.
 
+use std::net::IpAddr;
 use std::sync::Arc;
+use std::task::{Context, Poll, ready};
 use std::time::Duration;
 
 use futures_util::future::BoxFuture;
@@ -32,12 +34,18 @@ pub(crate) struct Dispatcher {
 
 enum LoginState {
     Anonymous,
+    /// The id of the login request, and its result.
+    Pending(u64, BoxFuture<'static, LoginResult>),
     Accepted(Registration),
     /// Requests that were pipelined behind the login get the same error.
-    Refused {
-        verified_caller: Option<Caller>,
-        error: Box<ApiError>,
-    },
+    Refused(Box<LoginRefusal>),
+}
+
+type LoginResult = Result<(Registration, AccountResponse), LoginRefusal>;
+
+struct LoginRefusal {
+    verified_caller: Option<Caller>,
+    error: ApiError,
 }
 
 impl Dispatcher {
@@ -64,23 +72,21 @@ impl Dispatcher {
         }
     }
 
-    /// Starts the request in `frame`. For a login it returns a future, which must complete before
-    /// the next frame; it is boxed so that it does not enlarge the task of an idle connection.
-    pub(crate) fn handle_frame(&mut self, frame: &[u8]) -> Option<BoxFuture<'_, ()>> {
+    /// Starts the request in `frame`. A login must complete before the next frame.
+    pub(crate) fn handle_frame(&mut self, frame: &[u8]) {
         self.upload_slot = None;
         // The end of a term closes only the sessions that have a login.
         if !matches!(self.login, LoginState::Accepted(_))
             && let Err(error) = self.service.backend.check_leadership()
         {
-            self.session.close(Some(error));
-            return None;
+            return self.session.close(Some(error));
         }
         match decode(frame) {
             Ok(ClientFrame { request_id, request: Request::Login(login) }) => {
-                return Some(Box::pin(async move {
-                    let result = self.log_in(&login).await;
-                    self.session.send_response(request_id, 0, result.map(Response::Account));
-                }));
+                self.session.unsubscribe();
+                let (service, session) = (self.service.clone(), self.session.clone());
+                let result = log_in(service, session, self.client.address, self.nonce, login);
+                self.login = LoginState::Pending(request_id, Box::pin(result));
             }
             Ok(ClientFrame { request_id, request }) => {
                 if let Err(error) = self.start_request(request_id, request, frame.len()) {
@@ -92,7 +98,33 @@ impl Dispatcher {
                 Err(_) => self.session.close(Some(error.into())),
             },
         }
-        None
+    }
+
+    pub(crate) fn is_logging_in(&self) -> bool {
+        matches!(self.login, LoginState::Pending(..))
+    }
+
+    /// Answers a pending login once it has a result.
+    pub(crate) fn poll_login(&mut self, context: &mut Context<'_>) -> Poll<()> {
+        let LoginState::Pending(request_id, ref mut result) = self.login else {
+            return Poll::Ready(());
+        };
+        let response;
+        (self.login, response) = match ready!(result.as_mut().poll(context)) {
+            Ok((registration, response)) => (LoginState::Accepted(registration), Ok(response)),
+            Err(refusal) => {
+                let error = refusal.error.clone();
+                (LoginState::Refused(Box::new(refusal)), Err(error))
+            }
+        };
+        self.session.send_response(request_id, 0, response.map(Response::Account));
+        Poll::Ready(())
+    }
+
+    /// Returns the loop that runs the partition of the logged-in account.
+    pub(crate) fn get_loop_index(&self) -> Option<usize> {
+        let loop_count = self.service.backend.event_loops().count_loops();
+        Some(vireo_core::get_partition_index(self.get_caller().ok()?.account, loop_count))
     }
 
     pub(crate) fn read_page(&self, request: PageRequest) {
@@ -121,32 +153,6 @@ impl Dispatcher {
                 output.rotate_left(output_length);
             }
         }
-    }
-
-    async fn log_in(&mut self, login: &Signed<Login>) -> Result<AccountResponse, ApiError> {
-        self.login = LoginState::Anonymous;
-        self.session.unsubscribe();
-        let service = &self.service;
-        let mut verified_caller = None;
-        let result: Result<_, ApiError> = async {
-            service.rate_limits.check_address(self.client.address)?;
-            let caller = service.authenticator.verify_login(login, Some(self.nonce))?;
-            verified_caller = Some(caller);
-            // Registered first, so that a revocation or a move after the check closes the session.
-            let registration = service.backend.sessions().register(caller, self.session.clone())?;
-            // The socket is not read meanwhile, so a device that has left would keep it open.
-            let call = timeout(LOGIN_TIMEOUT, service.call_partition(caller, call::get_account()));
-            let account = call.await.map_err(|_| {
-                let detail = format!("the login was not committed in {LOGIN_TIMEOUT:?}");
-                ApiError::new(ErrorCode::Unavailable, detail)
-            })??;
-            self.login = LoginState::Accepted(registration);
-            Ok(AccountResponse::Account(account))
-        }
-        .await;
-        result.inspect_err(|error| {
-            self.login = LoginState::Refused { verified_caller, error: Box::new(error.clone()) };
-        })
     }
 
     fn start_request(
@@ -206,7 +212,8 @@ impl Dispatcher {
 
     fn authorize_request(&self, request: &AccountRequest) -> Result<Caller, ApiError> {
         let rate_limits = &self.service.rate_limits;
-        if let LoginState::Refused { verified_caller: Some(caller), .. } = self.login
+        if let LoginState::Refused(refusal) = &self.login
+            && let Some(caller) = refusal.verified_caller
             && let AccountRequest::ReadTimeline(ReadTimeline { archived: true, .. }) = request
         {
             return rate_limits.check_address(self.client.address).map(|()| caller);
@@ -218,12 +225,37 @@ impl Dispatcher {
     fn get_caller(&self) -> Result<Caller, ApiError> {
         match &self.login {
             LoginState::Accepted(registration) => Ok(registration.caller),
-            LoginState::Refused { error, .. } => Err(ApiError::clone(error)),
-            LoginState::Anonymous => {
+            LoginState::Refused(refusal) => Err(refusal.error.clone()),
+            LoginState::Anonymous | LoginState::Pending(..) => {
                 Err(ApiError::new(ErrorCode::Unauthorized, "the request needs a login"))
             }
         }
     }
+}
+
+async fn log_in(
+    service: Arc<Service>,
+    session: Arc<Session>,
+    address: IpAddr,
+    nonce: Nonce,
+    login: Signed<Login>,
+) -> LoginResult {
+    let mut verified_caller = None;
+    let result = async {
+        service.rate_limits.check_address(address)?;
+        let caller = service.authenticator.verify_login(&login, Some(nonce))?;
+        verified_caller = Some(caller);
+        // Registered first, so that a revocation or a move after the check closes the session.
+        let registration = service.backend.sessions().register(caller, session)?;
+        // The socket is not read meanwhile, so a device that has left would keep it open.
+        let call = timeout(LOGIN_TIMEOUT, service.call_partition(caller, call::get_account()));
+        let account = call.await.map_err(|_| {
+            let detail = format!("the login was not committed in {LOGIN_TIMEOUT:?}");
+            ApiError::new(ErrorCode::Unavailable, detail)
+        })??;
+        Ok((registration, AccountResponse::Account(account)))
+    };
+    result.await.map_err(|error| LoginRefusal { verified_caller, error })
 }
 
 /// Runs an authorized request that does not concern the logged-in account.

@@ -3,14 +3,9 @@
 //! tungstenite's own stream keeps its read and write buffers at their largest size for the life of
 //! a connection. Here an idle connection has no buffer. See `journal/device-connections.md`.
 
-use std::future::poll_fn;
-use std::io::{self, Cursor};
-use std::mem::MaybeUninit;
-use std::pin::Pin;
-use std::task::{Poll, ready};
+use std::io::Cursor;
 
 use bytes::{Buf, BytesMut};
-use tokio::io::{AsyncRead, ReadBuf};
 use tungstenite::protocol::frame::FrameHeader;
 use tungstenite::protocol::frame::coding::{Control, Data, OpCode};
 use vireo_protocol::limits::MAX_FRAME_BYTES;
@@ -34,33 +29,13 @@ pub(crate) struct MessageReader {
 }
 
 impl MessageReader {
-    pub(crate) fn append_bytes(&mut self, bytes: &[u8]) {
-        self.received.extend_from_slice(bytes);
+    /// Returns the buffer to which the connection appends the bytes that it receives.
+    pub(crate) fn get_buffer(&mut self) -> &mut BytesMut {
+        &mut self.received
     }
 
     pub(crate) fn count_buffered_bytes(&self) -> usize {
         self.received.len() + self.fragments.as_ref().map_or(0, BytesMut::len)
-    }
-
-    /// Waits for bytes from `stream`, whose end is an error. Cancel safe.
-    pub(crate) async fn read_from(
-        &mut self,
-        stream: &mut (impl AsyncRead + Unpin),
-    ) -> io::Result<()> {
-        if self.received.is_empty() {
-            self.received = BytesMut::new();
-        }
-        poll_fn(|context| {
-            let mut storage = [MaybeUninit::uninit(); READ_BYTES];
-            let mut buffer = ReadBuf::uninit(&mut storage);
-            ready!(Pin::new(&mut *stream).poll_read(context, &mut buffer))?;
-            if buffer.filled().is_empty() {
-                return Poll::Ready(Err(io::ErrorKind::UnexpectedEof.into()));
-            }
-            self.append_bytes(buffer.filled());
-            Poll::Ready(Ok(()))
-        })
-        .await
     }
 
     /// Returns the next complete message. After an error, the connection must be closed.
@@ -84,6 +59,9 @@ impl MessageReader {
             if header.is_final {
                 return Ok(self.fragments.take().map(Message::Binary));
             }
+        }
+        if self.received.is_empty() {
+            self.received = BytesMut::new();
         }
         Ok(None)
     }
@@ -177,7 +155,7 @@ mod tests {
     fn decode_messages(bytes: &[u8], chunk_length: usize) -> Result<Vec<Message>, ApiError> {
         let (mut reader, mut messages) = (MessageReader::default(), Vec::new());
         for chunk in bytes.chunks(chunk_length) {
-            reader.append_bytes(chunk);
+            reader.get_buffer().extend_from_slice(chunk);
             while let Some(message) = reader.take_message()? {
                 messages.push(message);
             }

@@ -11,6 +11,7 @@ use std::time::Duration;
 use axum::Router;
 use axum::http::{HeaderMap, Request};
 use axum::serve::Listener;
+use bytes::BytesMut;
 use dashmap::DashMap;
 use hyper::server::conn::http1;
 use hyper::service::{Service, service_fn};
@@ -19,34 +20,44 @@ use hyper_util::service::TowerToHyperService;
 use rustix::process::{Resource, getrlimit};
 use rustls::server::Acceptor;
 use rustls::{HandshakeKind, ServerConfig};
-use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::task::coop::unconstrained;
 use tokio::time::timeout;
 use tokio_io_timeout::TimeoutWriter;
 use tokio_rustls::LazyConfigAcceptor;
+use tokio_rustls::server::TlsStream;
+use tokio_util::either::Either;
 use tokio_util::task::AbortOnDropHandle;
 use vireo_protocol::ErrorCode;
+use vireo_transport::MonitoredStream;
 use vireo_transport::threads::{follow_load, follow_task};
-use vireo_transport::{ArrivalMonitor, MonitoredStream};
 
 use crate::api::config::ApiConfig;
 use crate::api::handshakes::HandshakeQueue;
 use crate::api::metrics::ApiMetrics;
+use crate::event_loop::Stream;
 
-/// A connection, with or without TLS.
-pub(crate) type Stream = Pin<Box<dyn Transport>>;
+/// A connection while Tokio serves it, with or without TLS.
+pub(crate) type HttpStream = Either<Box<TlsStream<Socket>>, Socket>;
+type Socket = Pin<Box<TimeoutWriter<MonitoredStream<TcpStream>>>>;
 
-pub(crate) trait Transport: AsyncRead + AsyncWrite + Send {}
-
-impl<T: AsyncRead + AsyncWrite + Send> Transport for T {}
+/// Prepares `stream` for an event loop. Appends the plaintext that it has buffered to `received`.
+pub(crate) fn detach_stream(stream: HttpStream, received: &mut BytesMut) -> io::Result<Stream> {
+    let (socket, tls) = match stream {
+        Either::Left(stream) => {
+            let (socket, tls) = stream.into_inner();
+            (socket, Some(tls.into()))
+        }
+        Either::Right(socket) => (socket, None),
+    };
+    Stream::new(TimeoutWriter::get_ref(&socket).get_ref(), tls, received)
+}
 
 /// The origin of a request, which handlers get as a request extension.
 #[derive(Clone)]
 pub(crate) struct Client {
     pub address: IpAddr,
-    pub arrivals: ArrivalMonitor,
     /// Whether another process terminates TLS.
     pub is_proxied: bool,
     /// The oldest supported version, until a WebSocket handshake has selected one.
@@ -98,7 +109,6 @@ pub(crate) async fn accept_connections(
         follow_task(&mut stream);
         let client = Client {
             address,
-            arrivals: stream.monitor().clone(),
             is_proxied: tls_config.is_none(),
             protocol_version: vireo_protocol::MIN_PROTOCOL_VERSION,
             permit: Arc::new(permit),
@@ -129,9 +139,9 @@ async fn serve_connection(
     let mut stream = TimeoutWriter::new(stream);
     stream.set_timeout(Some(WRITE_STALL_TIMEOUT));
     let stream = Box::pin(stream);
-    let stream: Stream = match tls_config {
+    let stream: HttpStream = match tls_config {
         Some(config) => accept_tls(stream, config, handshakes, &client.permit.metrics).await?,
-        None => stream,
+        None => Either::Right(stream),
     };
     let router = TowerToHyperService::new(router);
     let service = service_fn(move |mut request: Request<_>| {
@@ -156,11 +166,11 @@ async fn serve_connection(
 
 /// Reads the `ClientHello`, which is cheap, and answers it once `handshakes` admits it.
 async fn accept_tls(
-    stream: Pin<Box<TimeoutWriter<MonitoredStream<TcpStream>>>>,
+    stream: Socket,
     config: Arc<ServerConfig>,
     handshakes: &HandshakeQueue,
     metrics: &ApiMetrics,
-) -> io::Result<Stream> {
+) -> io::Result<HttpStream> {
     let start =
         timeout(STALL_TIMEOUT, LazyConfigAcceptor::new(Acceptor::default(), stream)).await??;
     let socket = TimeoutWriter::get_ref(&start.io).get_ref();
@@ -182,7 +192,7 @@ async fn accept_tls(
     handshakes.record_completion();
     let is_resumed = stream.get_ref().1.handshake_kind() == Some(HandshakeKind::Resumed);
     metrics.count_handshake(if is_resumed { "resumed" } else { "full" });
-    Ok(Box::pin(stream))
+    Ok(Either::Left(Box::new(stream)))
 }
 
 /// Asks the kernel, because Tokio learns of a FIN only when it next polls for events.
@@ -219,7 +229,7 @@ impl Drop for ConnectionPermit {
 /// Bounds each step of a TLS handshake, the wait for a request's headers, and a pause in its body.
 pub(crate) const STALL_TIMEOUT: Duration = Duration::from_secs(30);
 /// A slow reader frees its receive window in steps: at 32 kbit/s, this allows steps of 360 kB.
-const WRITE_STALL_TIMEOUT: Duration = Duration::from_secs(90);
+pub(crate) const WRITE_STALL_TIMEOUT: Duration = Duration::from_secs(90);
 #[cfg(target_os = "linux")]
 const MAX_UNSENT_SOCKET_BYTES: u32 = 64 * 1024;
 const MAX_ACCEPTS_PER_ROUND: u32 = 1024;

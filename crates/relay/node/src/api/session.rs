@@ -1,10 +1,11 @@
 //! The send queue and the subscription of one connection, which partitions fill without blocking.
 
+use std::future::poll_fn;
 use std::sync::Arc;
+use std::task::{Poll, Waker};
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use tokio::sync::Notify;
 use tokio::time::Instant;
 use tungstenite::protocol::frame::coding::{CloseCode, Control, Data, OpCode};
 use vireo_protocol::limits::MAX_FRAME_BYTES;
@@ -24,7 +25,6 @@ use crate::latency::{Path, Trace};
 /// A slow device therefore costs bounded memory and delays no partition.
 pub(crate) struct Session {
     queue: Mutex<SendQueue>,
-    changed: Notify,
     pub metrics: Arc<ApiMetrics>,
 }
 
@@ -49,11 +49,12 @@ pub(crate) enum Action {
 
 impl Session {
     pub(crate) fn new(metrics: Arc<ApiMetrics>) -> Arc<Self> {
-        Arc::new(Self { queue: Mutex::default(), changed: Notify::new(), metrics })
+        Arc::new(Self { queue: Mutex::default(), metrics })
     }
 
     pub(crate) fn poll_action(&self) -> Action {
         let mut queue = self.queue.lock();
+        queue.has_changed = false;
         if let Some(held_until) = queue.held_until {
             let now = Instant::now();
             // A write empties the queue, so the next notification may wait for a whole delay.
@@ -62,10 +63,6 @@ impl Session {
         }
         if queue.is_output_due || (queue.has_notification && queue.held_until.is_none()) {
             (queue.is_output_due, queue.has_notification) = (false, false);
-            // Taking the output can free capacity or leave a further action.
-            if !queue.has_capacity() || queue.is_behind() {
-                self.changed.notify_one();
-            }
             self.metrics.phases.end_write(queue.trace.take());
             return Action::Write(std::mem::take(&mut queue.output));
         }
@@ -116,16 +113,28 @@ impl Session {
         }
     }
 
-    pub(crate) fn wait_for_change(&self) -> impl Future<Output = ()> {
-        self.changed.notified()
+    /// Wakes `waker` at the first change after the last [`Self::poll_action`], which may be at once.
+    pub(crate) fn wake_on_change(&self, waker: &Waker) {
+        let mut queue = self.queue.lock();
+        match std::mem::take(&mut queue.has_changed) {
+            true => waker.wake_by_ref(),
+            false => queue.waker = Some(waker.clone()),
+        }
+    }
+
+    /// Withdraws [`Self::wake_on_change`], so that a connection's own changes do not wake it.
+    pub(crate) fn cancel_wake_up(&self) {
+        self.queue.lock().waker = None;
     }
 
     /// Waits until the subscription has an entry to read or the session is closed.
     pub(crate) async fn wait_for_entry(&self) {
-        let is_ready = |queue: &SendQueue| queue.is_closed || queue.is_behind();
-        while !is_ready(&self.queue.lock()) {
-            self.wait_for_change().await;
-        }
+        poll_fn(|context| {
+            let mut queue = self.queue.lock();
+            queue.waker = Some(context.waker().clone());
+            if queue.is_closed || queue.is_behind() { Poll::Ready(()) } else { Poll::Pending }
+        })
+        .await
     }
 
     pub(crate) fn get_output_length(&self) -> usize {
@@ -161,8 +170,7 @@ impl Session {
         queue.reserved_bytes -= reserved_bytes;
         if !is_held {
             queue.append_frame(&frame);
-            drop(queue);
-            self.changed.notify_one();
+            queue.wake_connection();
         }
     }
 
@@ -217,8 +225,7 @@ impl Session {
             queue.trace = queue.trace.or_else(|| Trace::sample(Path::Delivery));
             queue.append_message(OpCode::Data(Data::Binary), frame);
         }
-        drop(queue);
-        self.changed.notify_one();
+        queue.wake_connection();
     }
 
     /// Pushes a page. A partition calls this in order with [`Self::push_entry`], so the entry after
@@ -245,8 +252,9 @@ impl Session {
     }
 
     fn update_queue(&self, update: impl FnOnce(&mut SendQueue)) {
-        update(&mut self.queue.lock());
-        self.changed.notify_one();
+        let mut queue = self.queue.lock();
+        update(&mut queue);
+        queue.wake_connection();
     }
 }
 
@@ -271,6 +279,9 @@ struct SendQueue {
     subscription_id: u64,
     subscription: Option<Subscription>,
     is_closed: bool,
+    /// Whether a change has found no `waker`, since the last [`Session::poll_action`].
+    has_changed: bool,
+    waker: Option<Waker>,
 }
 
 struct Subscription {
@@ -287,6 +298,13 @@ impl Subscription {
 }
 
 impl SendQueue {
+    fn wake_connection(&mut self) {
+        match self.waker.take() {
+            Some(waker) => waker.wake(),
+            None => self.has_changed = true,
+        }
+    }
+
     fn has_capacity(&self) -> bool {
         !self.is_closed && self.reserved_bytes + self.output.len() < MAX_IN_FLIGHT_BYTES
     }

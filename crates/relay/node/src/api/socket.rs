@@ -1,145 +1,220 @@
 //! The task of one WebSocket connection: reads requests and writes the session's queue.
 
-use std::future::poll_fn;
-use std::io::Cursor;
-use std::pin::pin;
+use std::io;
+use std::os::fd::RawFd;
 use std::sync::Arc;
-use std::task::{Context, Poll};
 use std::time::Duration;
 
-use tokio::io::AsyncWriteExt;
+use bytes::BytesMut;
 use tokio::time::Instant;
 use tungstenite::protocol::frame::coding::Control;
 use vireo_protocol::{ApiError, ErrorCode};
-use vireo_transport::{Arrival, ArrivalMonitor};
 
 use crate::api::activity::{Activity, IdleAction};
 use crate::api::dispatcher::Dispatcher;
 use crate::api::framing::{Message, MessageReader};
-use crate::api::listener::Stream;
+use crate::api::listener::WRITE_STALL_TIMEOUT;
 use crate::api::session::{Action, Session};
+use crate::event_loop::{Next, Stage, Stream, Task, TaskContext};
 
 pub(crate) struct Socket {
-    pub stream: Stream,
-    pub arrivals: ArrivalMonitor,
-    pub reader: MessageReader,
-    pub session: Arc<Session>,
-    pub dispatcher: Dispatcher,
+    stream: Stream,
+    reader: MessageReader,
+    session: Arc<Session>,
+    dispatcher: Dispatcher,
+    activity: Activity,
+    /// Set while the socket is full.
+    write_deadline: Option<Instant>,
+    phase: Phase,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Phase {
+    Open,
+    /// The session has ended, and the stream has its last bytes.
+    Flushing,
+    /// Input is discarded until the device closes its side, or until this time. Closing with unread
+    /// input would reset the connection, and the device could lose the `Closing` frame.
+    Draining(Instant),
+}
+
+impl Task for Socket {
+    const STAGE: Stage = Stage::Device;
+
+    fn poll(&mut self, context: &mut TaskContext<'_>) -> Next {
+        self.serve(context).unwrap_or_else(|error| {
+            tracing::debug!(%error, "WebSocket connection ended");
+            Next::Finish
+        })
+    }
+
+    fn get_socket(&self) -> Option<RawFd> {
+        Some(self.stream.get_socket())
+    }
 }
 
 impl Socket {
-    /// Serves the connection until either side closes it.
-    pub(crate) async fn serve(&mut self) -> std::io::Result<()> {
-        let mut activity = Activity::new(Instant::now());
-        let mut write = None;
-        // The timer is moved only to an earlier time, so traffic causes no timer updates.
-        let mut timer = pin!(tokio::time::sleep_until(activity.get_deadline()));
-        loop {
-            self.handle_messages(&mut activity).await;
-            let is_blocked = write.is_some();
-            match if is_blocked { Action::Wait } else { self.session.poll_action() } {
-                Action::Write(mut output) => {
-                    self.dispatcher.prepend_receipt(&mut output);
-                    activity.record_output(Instant::now(), output.len());
-                    write = Some(PendingWrite { output: Cursor::new(output), has_blocked: false });
-                }
-                Action::ReadPage(request) => self.dispatcher.read_page(request),
-                Action::Close => return Box::pin(self.close_stream()).await,
-                Action::Wait => {}
-            }
-            let poll_time = self.session.get_poll_time().filter(|_| !is_blocked);
-            let deadline = poll_time.unwrap_or(activity.get_deadline());
-            if timer.is_elapsed() || deadline < timer.deadline() {
-                timer.as_mut().reset(deadline);
-            }
-            let is_reading = self.session.has_capacity();
-            // Returns whether bytes have arrived. Requests are read while a write is blocked.
-            let transfer = poll_fn(|context| {
-                if let Some(pending) = &mut write
-                    && pending.poll_write(&mut self.stream, context)?.is_ready()
-                    && write.take().is_some_and(|finished| finished.has_blocked)
-                {
-                    return Poll::Ready(Ok(false));
-                }
-                if !is_reading {
-                    return Poll::Pending;
-                }
-                let read = pin!(self.reader.read_from(&mut self.stream)).poll(context);
-                self.arrivals.classify_poll(read).map(|arrival| match arrival {
-                    Arrival::Complete(Err(error)) => Err(error),
-                    Arrival::Complete(Ok(())) | Arrival::Partial => Ok(true),
-                })
-            });
-            tokio::select! {
-                biased;
-                has_arrival = transfer => if has_arrival? {
-                    activity.record_arrival(Instant::now());
-                },
-                () = self.session.wait_for_change() => {}
-                () = &mut timer => match activity.poll_timeout(Instant::now(), self.session.get_output_length()) {
-                    Some(IdleAction::Ping) => self.session.send_control(Control::Ping, &[]),
-                    Some(IdleAction::Close) => {
-                        let detail = "the device did not answer a ping";
-                        self.session.close(Some(ApiError::new(ErrorCode::Unavailable, detail)));
-                    }
-                    None => {}
-                }
-            }
+    pub(crate) fn new(
+        stream: Stream,
+        reader: MessageReader,
+        session: Arc<Session>,
+        dispatcher: Dispatcher,
+    ) -> Self {
+        let activity = Activity::new(Instant::now());
+        Self {
+            stream,
+            reader,
+            session,
+            dispatcher,
+            activity,
+            write_deadline: None,
+            phase: Phase::Open,
         }
     }
 
-    async fn handle_messages(&mut self, activity: &mut Activity) {
-        while self.session.has_capacity() {
+    fn serve(&mut self, context: &mut TaskContext<'_>) -> io::Result<Next> {
+        let now = Instant::from_std(context.now);
+        if self.phase != Phase::Open {
+            return self.close_stream(context);
+        }
+        self.session.cancel_wake_up();
+        // Requests are read while a write is blocked.
+        let mut input = self.handle_messages(context);
+        if input == InputState::Exhausted
+            && self.stream.read(&mut context.reader, self.reader.get_buffer())?
+        {
+            self.activity.record_arrival(now);
+            input = self.handle_messages(context);
+        }
+        match input {
+            InputState::LoggingIn => return Ok(Next::Wait(None)),
+            InputState::LoggedIn { loop_index } => return Ok(Next::MoveTo(loop_index)),
+            InputState::Exhausted | InputState::OverCapacity => {}
+        }
+        self.check_activity(now);
+        self.write_output(now)?;
+        if self.phase != Phase::Open {
+            return self.close_stream(context);
+        }
+        let has_input = input == InputState::OverCapacity || context.reader.is_readable();
+        self.session.wake_on_change(context.waker);
+        if has_input && self.session.has_capacity() {
+            context.waker.wake_by_ref();
+        }
+        let deadline = self.write_deadline.or_else(|| self.session.get_poll_time());
+        let deadline = deadline.into_iter().fold(self.activity.get_deadline(), Instant::min);
+        Ok(Next::Wait(Some(deadline.into_std())))
+    }
+
+    fn handle_messages(&mut self, context: &TaskContext<'_>) -> InputState {
+        loop {
+            if self.dispatcher.is_logging_in() {
+                if self.dispatcher.poll_login(&mut context.to_future_context()).is_pending() {
+                    return InputState::LoggingIn;
+                }
+                let loop_index = self.dispatcher.get_loop_index();
+                if let Some(loop_index) = loop_index.filter(|&index| index != context.loop_index) {
+                    return InputState::LoggedIn { loop_index };
+                }
+            }
+            if !self.session.has_capacity() {
+                return InputState::OverCapacity;
+            }
             match self.reader.take_message() {
                 Ok(None) => {
                     self.dispatcher.check_upload(self.reader.count_buffered_bytes());
-                    if activity.take_progress_report() {
+                    if self.activity.take_progress_report() {
                         self.session.send_control(Control::Pong, &[]);
                     }
-                    return;
+                    return InputState::Exhausted;
                 }
-                Ok(Some(Message::Binary(frame))) => {
-                    if let Some(login) = self.dispatcher.handle_frame(&frame) {
-                        login.await;
-                    }
-                }
+                Ok(Some(Message::Binary(frame))) => self.dispatcher.handle_frame(&frame),
                 Ok(Some(Message::Ping(data))) => self.session.send_control(Control::Pong, &data),
                 Ok(Some(Message::Pong)) => {}
                 Ok(Some(Message::Close)) => self.session.close(None),
                 Err(error) => self.session.close(Some(error)),
             }
-            activity.record_message();
+            self.activity.record_message();
         }
     }
 
-    /// Discards input until the device closes its side. Closing with unread input would reset the
-    /// connection, and the device could lose the `Closing` frame.
-    async fn close_stream(&mut self) -> std::io::Result<()> {
-        self.stream.shutdown().await?;
-        let mut sink = tokio::io::sink();
-        tokio::time::timeout(CLOSE_TIMEOUT, tokio::io::copy(&mut self.stream, &mut sink)).await??;
+    fn check_activity(&mut self, now: Instant) {
+        if now < self.activity.get_deadline() {
+            return;
+        }
+        match self.activity.poll_timeout(now, self.session.get_output_length()) {
+            Some(IdleAction::Ping) => self.session.send_control(Control::Ping, &[]),
+            Some(IdleAction::Close) => {
+                let detail = "the device did not answer a ping";
+                self.session.close(Some(ApiError::new(ErrorCode::Unavailable, detail)));
+            }
+            None => {}
+        }
+    }
+
+    /// Performs the session's actions until it has none or the socket is full.
+    fn write_output(&mut self, now: Instant) -> io::Result<()> {
+        while self.phase == Phase::Open && self.flush_stream(now)? {
+            match self.session.poll_action() {
+                Action::Write(mut output) => {
+                    self.dispatcher.prepend_receipt(&mut output);
+                    self.activity.record_output(now, output.len());
+                    self.stream.queue_bytes(&output)?;
+                }
+                Action::ReadPage(request) => self.dispatcher.read_page(request),
+                Action::Close => {
+                    self.stream.queue_close();
+                    self.phase = Phase::Flushing;
+                }
+                Action::Wait => break,
+            }
+        }
         Ok(())
     }
-}
 
-struct PendingWrite {
-    output: Cursor<Vec<u8>>,
-    has_blocked: bool,
-}
-
-impl PendingWrite {
-    fn poll_write(
-        &mut self,
-        stream: &mut Stream,
-        context: &mut Context<'_>,
-    ) -> Poll<std::io::Result<()>> {
-        let mut result = pin!(stream.write_all_buf(&mut self.output)).poll(context);
-        if let Poll::Ready(Ok(())) = result {
-            result = stream.as_mut().poll_flush(context);
+    /// Returns whether the socket has accepted all bytes.
+    fn flush_stream(&mut self, now: Instant) -> io::Result<bool> {
+        if self.stream.flush()? > 0 {
+            self.write_deadline = None;
         }
-        self.has_blocked |= result.is_pending();
-        result
+        if !self.stream.has_unsent_bytes() {
+            return Ok(true);
+        }
+        match now < *self.write_deadline.get_or_insert(now + WRITE_STALL_TIMEOUT) {
+            true => Ok(false),
+            false => Err(io::ErrorKind::TimedOut.into()),
+        }
     }
+
+    fn close_stream(&mut self, context: &mut TaskContext<'_>) -> io::Result<Next> {
+        let now = Instant::from_std(context.now);
+        if self.phase == Phase::Flushing && self.flush_stream(now)? {
+            self.stream.shut_down_output()?;
+            self.phase = Phase::Draining(now + CLOSE_TIMEOUT);
+        }
+        let Phase::Draining(deadline) = self.phase else {
+            return Ok(Next::Wait(self.write_deadline.map(Instant::into_std)));
+        };
+        self.stream.read(&mut context.reader, &mut BytesMut::new())?;
+        if context.reader.is_readable() {
+            context.waker.wake_by_ref();
+        }
+        Ok(if now < deadline { Next::Wait(Some(deadline.into_std())) } else { Next::Finish })
+    }
+}
+
+/// Why a connection handles no further message now.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum InputState {
+    /// The received bytes contain no complete message.
+    Exhausted,
+    OverCapacity,
+    /// Nothing is read or written until the login's result, which has a timeout.
+    LoggingIn,
+    /// Another loop runs the account's partition.
+    LoggedIn {
+        loop_index: usize,
+    },
 }
 
 const CLOSE_TIMEOUT: Duration = Duration::from_secs(2);

@@ -7,10 +7,9 @@ use tokio::task::JoinSet;
 use vireo_core::LinkState;
 use vireo_link::{DialPurpose, Origin, create_hello, parse_hello};
 use vireo_protocol::{LinkFrame, MIRROR_PROTOCOLS, RelayDescriptor, RelayId, Signed};
-use vireo_transport::threads::follow_task;
 use vireo_transport::{Accepted, Listener};
 
-use super::channel::Channel;
+use super::channel::Handshake;
 use super::error::LinkError;
 use crate::Relay;
 use crate::api::Backend;
@@ -57,24 +56,18 @@ impl Relay {
         }
         let leader = self.get_serving_leader().map_err(|_| LinkError::NotServing)?;
         self.authorize_peer(id).await?;
-        let mut stream = accepted.stream;
-        #[cfg(target_os = "linux")]
-        super::channel::limit_unsent_bytes(stream.get_ref().0.get_ref())?;
-        follow_task(stream.get_mut().0);
-        let monitor = stream.get_ref().0.monitor().clone();
-        let mut channel = Channel::new(stream, monitor, accepted.round_trip);
-        let hello = parse_hello(channel.read_first_frame().await?);
+        let mut handshake = Handshake::new(accepted.stream.into(), accepted.round_trip)?;
+        let hello = parse_hello(handshake.read_frame().await?);
         let peer = leader.links.get_peer(id);
         if matches!(hello, Ok((DialPurpose::Failover, _))) && peer.get_link_state() == LinkState::Up
         {
-            channel.writer.write_frames(vec![LinkFrame::AlreadyConnected]).await?;
-            return Ok(());
+            return handshake.write_frame(LinkFrame::AlreadyConnected).await;
         }
         // An incompatible peer gets this too, so that it can tell its own operator why.
-        channel.writer.write_frames(vec![create_hello(DialPurpose::Connect)]).await?;
+        handshake.write_frame(create_hello(DialPurpose::Connect)).await?;
         match hello {
             Ok((_, protocol_version)) => {
-                let channel = Channel { protocol_version, ..channel };
+                let channel = handshake.into_channel(protocol_version)?;
                 peer.install_connection(&leader, channel, Origin::Accepted)
             }
             Err(violation) => peer.record_violation(violation),

@@ -1,32 +1,36 @@
-//! The reader and the writer of one connection to a peer.
+//! One connection to a peer: its writes, which any loop performs, and the handling of its frames.
 
+use std::io;
 use std::sync::Arc;
 
-use tokio::sync::Notify;
-use tokio_util::sync::CancellationToken;
+use bytes::BytesMut;
+use parking_lot::Mutex;
 use vireo_core::Input;
 use vireo_link::{ConnectionId, Incoming, get_chunk_bytes};
-use vireo_protocol::PeerMessage;
-use vireo_transport::Arrival;
+use vireo_protocol::{LinkFrame, PeerMessage};
 
-use super::channel::{Channel, FrameReader, FrameWriter};
+use super::channel::{LinkCodec, encode_frames};
 use super::error::LinkError;
 use super::peer::Peer;
 use crate::Leader;
+use crate::event_loop::Stream;
 use crate::partition::Completion;
 
 pub(super) struct Connection {
     pub leader: Arc<Leader>,
     pub peer: Arc<Peer>,
     pub id: ConnectionId,
-    pub signals: Arc<Signals>,
+    /// Frames leave the link's queue only under this lock, which keeps their order.
+    pub transport: Mutex<Transport>,
 }
 
-/// How a [`Peer`] wakes and ends the task of its connection.
-#[derive(Default)]
-pub(super) struct Signals {
-    pub output_queued: Notify,
-    pub closing: CancellationToken,
+pub(super) enum Transport {
+    Socket {
+        stream: Stream,
+        codec: LinkCodec,
+    },
+    /// Receives what it sends, so that local messages take the same path. It encodes nothing.
+    Loopback,
 }
 
 /// A received frame's share of the receive budget, which dropping returns.
@@ -54,59 +58,62 @@ impl Drop for Permit {
 }
 
 impl Connection {
-    /// Runs until the connection fails or either side closes it.
-    pub async fn run(self, channel: Channel) {
-        let result = tokio::select! {
-            result = self.read_frames(channel.reader) => result,
-            result = self.write_frames(channel.writer) => result,
-            () = self.signals.closing.cancelled() => return,
+    /// Writes the link's next batch of frames, unless the socket is still full. `buffer` is scratch space.
+    pub fn write_frames(&self, buffer: &mut BytesMut) {
+        let result = match &mut *self.transport.lock() {
+            Transport::Socket { stream, codec } => {
+                self.write_to_socket(stream, codec, buffer).map_err(LinkError::from)
+            }
+            Transport::Loopback => self
+                .take_frames()
+                .into_iter()
+                .try_for_each(|frame| self.handle_frame(frame).map(drop)),
         };
-        match result {
-            Ok(()) => {}
-            Err(LinkError::Violation(violation)) => self.peer.record_violation(violation),
-            Err(error) => self.peer.record_error(error),
+        if let Err(error) = result {
+            self.close(error);
+        }
+    }
+
+    /// Returns the link's read limit.
+    pub fn handle_frame(&self, frame: LinkFrame) -> Result<u64, LinkError> {
+        let (read_limit, incoming) = self.peer.update_link(&self.leader, |link, now| {
+            (link.get_read_limit(), link.handle_frame(now, self.id, frame))
+        });
+        if let Some(incoming) = incoming? {
+            self.dispatch_frame(incoming)?;
+        }
+        Ok(read_limit)
+    }
+
+    pub fn close(&self, error: LinkError) {
+        match error {
+            LinkError::Violation(violation) => self.peer.record_violation(violation),
+            error => self.peer.record_error(error),
         }
         self.peer.update_link(&self.leader, |link, _| link.handle_close(self.id));
     }
 
-    async fn read_frames(&self, mut reader: FrameReader) -> Result<(), LinkError> {
-        let Self { leader, peer, id, .. } = self;
-        let mut guard = peer.read_limits.lock().await;
-        let frames_per_second = leader.relay.config.peers.max_frames_per_second;
-        let mut read_limit = peer.read_link(|link, _| link.get_read_limit());
-        loop {
-            guard.admit_frame(frames_per_second, read_limit).await;
-            let frame = loop {
-                match reader.read_frame().await {
-                    Arrival::Complete(Some(frame)) => break frame?,
-                    Arrival::Complete(None) => return Ok(()),
-                    Arrival::Partial => {
-                        peer.update_link(leader, |link, now| link.handle_partial_frame(now, *id))
-                    }
-                }
-            };
-            let incoming = peer.update_link(leader, |link, now| {
-                read_limit = link.get_read_limit();
-                link.handle_frame(now, *id, frame)
-            });
-            if let Some(incoming) = incoming? {
-                self.dispatch_frame(incoming)?;
-            }
+    fn write_to_socket(
+        &self,
+        stream: &mut Stream,
+        codec: &mut LinkCodec,
+        buffer: &mut BytesMut,
+    ) -> io::Result<()> {
+        stream.flush()?;
+        if stream.has_unsent_bytes() {
+            return Ok(());
         }
+        buffer.clear();
+        encode_frames(codec, self.take_frames(), buffer);
+        self.leader.relay.metrics.peer_sent_bytes.inc_by(buffer.len() as u64);
+        stream.queue_bytes(buffer)?;
+        stream.flush().map(drop)
     }
 
-    async fn write_frames(&self, mut writer: FrameWriter) -> Result<(), LinkError> {
-        let relay = &self.leader.relay;
-        loop {
-            self.signals.output_queued.notified().await;
-            let frames = self.peer.update_link(&self.leader, |link, _| {
-                link.poll_transmit(self.id, || relay.lease.get_receipt())
-            });
-            if !frames.is_empty() {
-                relay.get_phase_durations().end_write(self.peer.take_trace());
-                relay.metrics.peer_sent_bytes.inc_by(writer.write_frames(frames).await? as u64);
-            }
-        }
+    fn take_frames(&self) -> Vec<LinkFrame> {
+        let (frames, trace) = self.peer.take_frames(&self.leader, self.id);
+        self.leader.relay.get_phase_durations().end_write(trace);
+        frames
     }
 
     fn dispatch_frame(&self, incoming: Incoming) -> Result<(), LinkError> {

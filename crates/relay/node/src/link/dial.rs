@@ -8,9 +8,8 @@ use tokio::time::{Instant, sleep};
 use vireo_link::{DialPurpose, Link, Origin, create_hello, parse_hello};
 use vireo_protocol::{LinkFrame, PEER_PROTOCOL, RelayId};
 use vireo_reliability::{Backoff, Jitter};
-use vireo_transport::threads::follow_task;
 
-use super::channel::Channel;
+use super::channel::{Channel, Handshake};
 use super::error::LinkError;
 use super::peer::Peer;
 use crate::{Leader, Relay};
@@ -67,20 +66,16 @@ impl Relay {
 
     async fn dial_node(&self, id: RelayId, address: &str, purpose: DialPurpose) -> DialResult {
         let started_at = Instant::now();
-        let mut stream = self.dialer.dial(address, &id.0, PEER_PROTOCOL).await?;
-        #[cfg(target_os = "linux")]
-        super::channel::limit_unsent_bytes(stream.get_ref().0.get_ref())?;
-        follow_task(stream.get_mut().0);
-        let monitor = stream.get_ref().0.monitor().clone();
+        let stream = self.dialer.dial(address, &id.0, PEER_PROTOCOL).await?;
         // TCP and TLS take one round trip each.
-        let mut channel = Channel::new(stream, monitor, started_at.elapsed() / 2);
-        channel.writer.write_frames(vec![create_hello(purpose)]).await?;
-        let frame = channel.read_first_frame().await?;
+        let mut handshake = Handshake::new(stream.into(), started_at.elapsed() / 2)?;
+        handshake.write_frame(create_hello(purpose)).await?;
+        let frame = handshake.read_frame().await?;
         if purpose == DialPurpose::Failover && frame == LinkFrame::AlreadyConnected {
             return Ok(None);
         }
-        (_, channel.protocol_version) = parse_hello(frame)?;
-        Ok(Some(channel))
+        let (_, protocol_version) = parse_hello(frame)?;
+        Ok(Some(handshake.into_channel(protocol_version)?))
     }
 }
 

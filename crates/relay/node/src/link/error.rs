@@ -29,6 +29,8 @@ pub(super) enum LinkError {
     #[error(transparent)]
     Frame(#[from] FrameError),
     #[error(transparent)]
+    Io(#[from] std::io::Error),
+    #[error(transparent)]
     Dial(#[from] DialError),
     #[error(transparent)]
     Directory(#[from] DirectoryError),

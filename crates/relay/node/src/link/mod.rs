@@ -13,8 +13,10 @@ mod pause;
 mod peer;
 mod reachability;
 mod read_limit;
+mod reader;
 mod receipts;
 mod table;
+mod writer;
 
 use std::sync::Arc;
 
@@ -26,6 +28,7 @@ pub use self::channel::create_link_codec;
 pub(crate) use self::connection::Permit;
 pub use self::health::PeerStatus;
 pub(crate) use self::table::Links;
+pub(crate) use self::writer::Writer;
 use crate::Leader;
 
 impl Leader {

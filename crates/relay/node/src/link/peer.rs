@@ -1,21 +1,24 @@
 //! The lock around one peer's [`Link`], and the execution of its events.
 
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use parking_lot::Mutex;
 use tokio::time::Instant;
+use tokio_util::sync::{CancellationToken, DropGuard};
 use vireo_core::{Input, LinkState};
 use vireo_link::{ConnectionId, CreditUser, Link, LinkEvent, Origin, PeerViolation};
-use vireo_protocol::{OfferRefusal, RelayId, SUPPORTED_PROTOCOL_VERSIONS};
+use vireo_protocol::{LinkFrame, OfferRefusal, RelayId, SUPPORTED_PROTOCOL_VERSIONS};
 
-use super::channel::Channel;
+use super::channel::{Channel, create_link_codec};
 use super::claim_delay::ClaimDelayQuery;
-use super::connection::{Connection, Signals};
+use super::connection::{Connection, Transport};
 use super::dial::run_dial;
 use super::error::LinkError;
 use super::keys::KeyRequests;
 use super::read_limit::ReadLimits;
+use super::reader::Reader;
+use super::writer::WriteQueue;
 use crate::Leader;
 use crate::latency::{Path, Trace};
 
@@ -31,8 +34,7 @@ pub(crate) struct Peer {
 
 struct Driver {
     link: Link,
-    /// Those of the link's current connection.
-    signals: Option<Arc<Signals>>,
+    connection: Option<ConnectionHandle>,
     /// Of a delivery in the link's queue.
     trace: Option<Trace>,
     protocol_version: u32,
@@ -40,18 +42,27 @@ struct Driver {
     refusal_logged_at: Option<Instant>,
 }
 
+/// How a [`Peer`] makes its current connection write. Dropping it ends the connection.
+struct ConnectionHandle {
+    connection: Weak<Connection>,
+    write_queue: Arc<WriteQueue>,
+    /// Whether the connection is in `write_queue`, or waits for room in its socket.
+    is_write_scheduled: bool,
+    _closing: DropGuard,
+}
+
 impl Peer {
     /// `link` must have been created at time zero.
     pub(super) fn new(id: RelayId, link: Link) -> Self {
         Self {
             id,
-            read_limits: ReadLimits::new(),
+            read_limits: ReadLimits::new(std::time::Instant::now()),
             key_requests: KeyRequests::default(),
             claim_delay: Mutex::default(),
             created_at: Instant::now(),
             driver: Mutex::new(Driver {
                 link,
-                signals: None,
+                connection: None,
                 trace: None,
                 protocol_version: SUPPORTED_PROTOCOL_VERSIONS[0],
                 last_error: None,
@@ -94,8 +105,19 @@ impl Peer {
         }
     }
 
-    pub(super) fn take_trace(&self) -> Option<Trace> {
-        self.driver.lock().trace.take()
+    /// Returns the next frames to write on the connection `id`, and the trace of one of them.
+    pub(super) fn take_frames(
+        self: &Arc<Self>,
+        leader: &Arc<Leader>,
+        id: ConnectionId,
+    ) -> (Vec<LinkFrame>, Option<Trace>) {
+        let mut driver = self.driver.lock();
+        let frames = driver.link.poll_transmit(id, || leader.relay.lease.get_receipt());
+        if let Some(handle) = &mut driver.connection {
+            handle.is_write_scheduled = false;
+        }
+        self.execute_events(leader, &mut driver);
+        (frames, driver.trace.take())
     }
 
     /// Calls `read` with the link and its current time.
@@ -129,10 +151,32 @@ impl Peer {
         self.execute_events(leader, &mut driver);
         let Some(id) = id else { return };
         driver.protocol_version = channel.protocol_version;
-        let signals = driver.signals.insert(Arc::default()).clone();
+        let (transport, input) = match channel.socket {
+            Some((stream, received)) => {
+                let input = Some((stream.get_socket(), received));
+                (Transport::Socket { stream, codec: create_link_codec() }, input)
+            }
+            None => (Transport::Loopback, None),
+        };
+        let (peer, transport) = (self.clone(), Mutex::new(transport));
+        let connection = Arc::new(Connection { leader: leader.clone(), peer, id, transport });
+        let closing = CancellationToken::new();
+        driver.connection = Some(ConnectionHandle {
+            connection: Arc::downgrade(&connection),
+            write_queue: leader.links.write_queue.clone(),
+            is_write_scheduled: false,
+            _closing: closing.clone().drop_guard(),
+        });
         driver.wake_writer();
-        let connection = Connection { leader: leader.clone(), peer: self.clone(), id, signals };
-        leader.spawn_task(connection.run(channel));
+        let Some((socket, received)) = input else {
+            return leader.spawn_task(async move {
+                closing.cancelled().await;
+                drop(connection);
+            });
+        };
+        let reader = Reader { connection, socket, codec: create_link_codec(), received };
+        let reading = leader.run_on_loop(leader.relay.event_loops.select_loop(), reader);
+        leader.spawn_task(async move { _ = closing.run_until_cancelled(reading).await });
     }
 
     pub(super) fn handle_dial_failure(self: &Arc<Self>, leader: &Arc<Leader>, error: LinkError) {
@@ -185,7 +229,7 @@ impl Peer {
                     leader.spawn_task(run_dial(leader.clone(), self.clone(), purpose))
                 }
                 LinkEvent::Closed(_) => {
-                    driver.signals.take().into_iter().for_each(|signals| signals.closing.cancel());
+                    driver.connection = None;
                     self.key_requests.fail_all();
                     leader.broadcast_input(&Input::LinkChanged(id));
                 }
@@ -214,9 +258,12 @@ impl Peer {
 }
 
 impl Driver {
-    fn wake_writer(&self) {
-        if let Some(signals) = self.signals.as_ref().filter(|_| self.link.has_output()) {
-            signals.output_queued.notify_one();
+    fn wake_writer(&mut self) {
+        if let Some(handle) = self.connection.as_mut().filter(|_| self.link.has_output()) {
+            if !std::mem::replace(&mut handle.is_write_scheduled, true) {
+                handle.write_queue.push_connection(handle.connection.clone());
+            }
+            handle.write_queue.wake_writer();
         }
     }
 }

@@ -2,22 +2,17 @@
 
 use std::num::NonZeroU32;
 use std::sync::atomic::AtomicU64;
-use std::sync::atomic::Ordering::Relaxed;
-use std::time::Duration;
+use std::sync::atomic::Ordering::{Relaxed, SeqCst};
+use std::task::Waker;
+use std::time::{Duration, Instant};
 
-use tokio::sync::{Mutex, MutexGuard, Notify};
-use tokio::time::{Instant, sleep_until};
+use futures_util::task::AtomicWaker;
+use parking_lot::Mutex;
 
 pub(crate) struct ReadLimits {
     period: Mutex<Period>,
     unprocessed_bytes: AtomicU64,
-    input_processed: Notify,
-}
-
-/// The exclusive right to read the peer's frames.
-pub(super) struct ReadGuard<'a> {
-    limits: &'a ReadLimits,
-    period: MutexGuard<'a, Period>,
+    reader: AtomicWaker,
 }
 
 struct Period {
@@ -25,18 +20,51 @@ struct Period {
     frame_count: u32,
 }
 
+#[derive(Debug, PartialEq, Eq)]
+pub(super) enum Admission {
+    Granted,
+    /// Until the deadline, or without one until the reader is woken.
+    Delayed(Option<Instant>),
+}
+
 impl ReadLimits {
-    pub(super) fn new() -> Self {
+    pub(super) fn new(now: Instant) -> Self {
         Self {
-            period: Mutex::new(Period { started_at: Instant::now(), frame_count: 0 }),
+            period: Mutex::new(Period { started_at: now, frame_count: 0 }),
             unprocessed_bytes: AtomicU64::new(0),
-            input_processed: Notify::new(),
+            reader: AtomicWaker::new(),
         }
     }
 
-    /// Waits for the reader of the previous connection to end.
-    pub(super) async fn lock(&self) -> ReadGuard<'_> {
-        ReadGuard { limits: self, period: self.period.lock().await }
+    /// Returns whether one more frame may be read. Call [`Self::count_frame`] if one is.
+    pub(super) fn admit_frame(
+        &self,
+        now: Instant,
+        frames_per_second: NonZeroU32,
+        max_bytes: u64,
+        reader: &Waker,
+    ) -> Admission {
+        let period = &mut *self.period.lock();
+        if period.frame_count >= frames_per_second.get() {
+            let ends_at = period.started_at + Duration::from_secs(1);
+            if now < ends_at {
+                return Admission::Delayed(Some(ends_at));
+            }
+            *period = Period { started_at: now, frame_count: 0 };
+        }
+        // This, not the peer's respect for its credit, bounds the memory that it can use.
+        let is_full = || self.unprocessed_bytes.load(SeqCst) > max_bytes;
+        if is_full() {
+            self.reader.register(reader);
+            if is_full() {
+                return Admission::Delayed(None);
+            }
+        }
+        Admission::Granted
+    }
+
+    pub(super) fn count_frame(&self) {
+        self.period.lock().frame_count += 1;
     }
 
     pub(super) fn get_unprocessed_bytes(&self) -> u64 {
@@ -48,51 +76,55 @@ impl ReadLimits {
     }
 
     pub(super) fn release_memory(&self, byte_count: u64) {
-        self.unprocessed_bytes.fetch_sub(byte_count, Relaxed);
-        self.input_processed.notify_one();
-    }
-}
-
-impl ReadGuard<'_> {
-    /// Waits until one more frame may be read.
-    pub async fn admit_frame(&mut self, frames_per_second: NonZeroU32, max_bytes: u64) {
-        if self.period.frame_count >= frames_per_second.get() {
-            sleep_until(self.period.started_at + Duration::from_secs(1)).await;
-            *self.period = Period { started_at: Instant::now(), frame_count: 0 };
-        }
-        // This, not the peer's respect for its credit, bounds the memory that it can use.
-        while self.limits.unprocessed_bytes.load(Relaxed) > max_bytes {
-            self.limits.input_processed.notified().await;
-        }
-        self.period.frame_count += 1;
+        self.unprocessed_bytes.fetch_sub(byte_count, SeqCst);
+        self.reader.wake();
     }
 }
 
 #[cfg(test)]
 mod tests {
-    use futures_util::FutureExt;
+    use std::sync::Arc;
+    use std::task::Wake;
 
     use super::*;
 
-    async fn admit_frame_on_new_connection(limits: &ReadLimits) {
-        limits.lock().await.admit_frame(NonZeroU32::new(3).unwrap(), 100).await;
-    }
+    const FRAMES_PER_SECOND: NonZeroU32 = NonZeroU32::new(3).unwrap();
 
-    #[tokio::test(start_paused = true)]
-    async fn each_full_period_delays_reading_by_a_second_across_connections() {
-        let (limits, started_at) = (ReadLimits::new(), Instant::now());
-        for expected_seconds in [0, 0, 0, 1, 1, 1, 2] {
-            admit_frame_on_new_connection(&limits).await;
-            assert_eq!(started_at.elapsed().as_secs(), expected_seconds);
+    #[derive(Default)]
+    struct WakeCount(AtomicU64);
+
+    impl Wake for WakeCount {
+        fn wake(self: Arc<Self>) {
+            self.0.fetch_add(1, Relaxed);
         }
     }
 
-    #[tokio::test]
-    async fn unprocessed_frames_of_a_closed_connection_delay_the_next_connection() {
-        let limits = ReadLimits::new();
+    #[test]
+    fn each_full_period_delays_reading_by_a_second() {
+        let started_at = Instant::now();
+        let (limits, mut now) = (ReadLimits::new(started_at), started_at);
+        for expected_seconds in [0, 0, 0, 1, 1, 1, 2] {
+            while let Admission::Delayed(deadline) =
+                limits.admit_frame(now, FRAMES_PER_SECOND, 100, Waker::noop())
+            {
+                now = deadline.unwrap();
+            }
+            limits.count_frame();
+            assert_eq!((now - started_at).as_secs(), expected_seconds);
+        }
+    }
+
+    #[test]
+    fn unprocessed_frames_delay_reading_until_their_release_wakes_the_reader() {
+        let (now, wake_count) = (Instant::now(), Arc::new(WakeCount::default()));
+        let (limits, waker) = (ReadLimits::new(now), Waker::from(wake_count.clone()));
         limits.reserve_memory(101);
-        assert_eq!(admit_frame_on_new_connection(&limits).now_or_never(), None);
+        assert_eq!(
+            limits.admit_frame(now, FRAMES_PER_SECOND, 100, &waker),
+            Admission::Delayed(None)
+        );
         limits.release_memory(1);
-        assert_eq!(admit_frame_on_new_connection(&limits).now_or_never(), Some(()));
+        assert_eq!(wake_count.0.load(Relaxed), 1);
+        assert_eq!(limits.admit_frame(now, FRAMES_PER_SECOND, 100, &waker), Admission::Granted);
     }
 }

@@ -10,10 +10,12 @@ use vireo_protocol::RelayId;
 
 use super::peer::Peer;
 use super::reachability::ReachabilityCache;
+use super::writer::WriteQueue;
 
 /// An imported flow can name any id as its peer, so ids that are not known relays are bounded.
 pub(crate) struct Links {
     pub(super) reachability: ReachabilityCache,
+    pub(crate) write_queue: Arc<WriteQueue>,
     own_id: RelayId,
     core_count: usize,
     peers: RwLock<HashMap<RelayId, Arc<Peer>>>,
@@ -24,11 +26,13 @@ impl Links {
     pub fn new(
         own_id: RelayId,
         core_count: usize,
+        loop_count: usize,
         is_known_relay: impl Fn(RelayId) -> bool + Send + Sync + 'static,
     ) -> Self {
         Self {
             own_id,
             core_count,
+            write_queue: Arc::new(WriteQueue::new(loop_count)),
             peers: RwLock::default(),
             reachability: ReachabilityCache::default(),
             is_known_relay: Box::new(is_known_relay),
@@ -77,7 +81,7 @@ mod tests {
     #[tokio::test(start_paused = true)]
     async fn unknown_ids_are_bounded_expire_and_exclude_no_known_relay() {
         let known_id = RelayId([1; 32]);
-        let links = Links::new(known_id, 1, move |id| id == known_id);
+        let links = Links::new(known_id, 1, 1, move |id| id == known_id);
         let get_link_state = |id| links.get_peer(id).get_link_state();
         let create_id = |index: usize| RelayId(Digest::compute(&[&index.to_be_bytes()]).0);
         for index in 0..MAX_UNKNOWN_PEERS {

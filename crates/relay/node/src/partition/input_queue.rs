@@ -1,12 +1,14 @@
 //! The lock and the wake-up around a partition's [`InputQueue`].
 
+use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Instant;
 
 use futures_util::future::join_all;
+use futures_util::task::AtomicWaker;
 use parking_lot::Mutex;
-use tokio::sync::{Notify, oneshot};
+use tokio::sync::oneshot;
 use vireo_core::{AdminResponse, Input, InputQueue, RequestId};
 use vireo_protocol::{ApiError, ErrorCode};
 
@@ -26,12 +28,23 @@ pub(crate) enum Completion {
 
 pub(super) type TracedCompletion = (Completion, Option<Trace>);
 
+/// The inputs of one batch, and what remains in their queue.
+#[derive(Default)]
+pub(super) struct TakenInputs {
+    pub inputs: Vec<Input>,
+    pub completions: Vec<TracedCompletion>,
+    pub has_more_inputs: bool,
+    /// See [`InputQueue::has_waiting_inputs`].
+    pub has_waiting_inputs: bool,
+}
+
 pub(crate) struct SharedQueue {
     /// None once the queue is closed.
     queue: Mutex<Option<InputQueue<TracedCompletion>>>,
     created_at: Instant,
     next_query_id: AtomicU64,
-    pub(super) input_queued: Notify,
+    /// Woken when the queue stops being empty.
+    pub(super) runner: AtomicWaker,
 }
 
 impl Default for SharedQueue {
@@ -40,7 +53,7 @@ impl Default for SharedQueue {
             queue: Mutex::new(Some(InputQueue::default())),
             created_at: Instant::now(),
             next_query_id: 0.into(),
-            input_queued: Notify::new(),
+            runner: AtomicWaker::new(),
         }
     }
 }
@@ -52,7 +65,7 @@ impl SharedQueue {
         let mut guard = self.queue.lock();
         let Some(queue) = &mut *guard else { return true };
         let result = queue.push_input(input, (completion, trace), now);
-        // After a batch that leaves inputs, the partition notifies itself.
+        // After a batch that leaves inputs, the partition wakes itself.
         let was_empty = queue.count_inputs() == 1;
         drop(guard);
         if let Err((Completion::Reply(_, reply), _)) = result {
@@ -62,7 +75,7 @@ impl SharedQueue {
             return false;
         }
         if was_empty {
-            self.input_queued.notify_one();
+            self.runner.wake();
         }
         true
     }
@@ -83,14 +96,12 @@ impl SharedQueue {
         self.queue.lock().as_ref().map_or(0, InputQueue::count_inputs)
     }
 
-    /// Also returns [`InputQueue::has_waiting_inputs`] for the remaining inputs.
-    pub(super) fn take_batch(&self) -> (Vec<Input>, Vec<TracedCompletion>, bool) {
-        let Some(queue) = &mut *self.queue.lock() else { return Default::default() };
+    pub(super) fn take_batch(&self) -> TakenInputs {
+        let Some(queue) = &mut *self.queue.lock() else { return TakenInputs::default() };
         let (inputs, completions) = queue.take_batch();
-        if queue.count_inputs() > 0 {
-            self.input_queued.notify_one();
-        }
-        (inputs, completions, queue.has_waiting_inputs())
+        let (has_more_inputs, has_waiting_inputs) =
+            (queue.count_inputs() > 0, queue.has_waiting_inputs());
+        TakenInputs { inputs, completions, has_more_inputs, has_waiting_inputs }
     }
 
     /// Drops the waiting and all later inputs, which answers their requests with `unavailable`.
@@ -101,7 +112,7 @@ impl SharedQueue {
 }
 
 /// Returns true once the claims and departures that `queues` hold have been handled and committed.
-pub(crate) async fn wait_for_barriers(queues: &[SharedQueue]) -> bool {
+pub(crate) async fn wait_for_barriers(queues: &[Arc<SharedQueue>]) -> bool {
     let mut answers = Vec::new();
     for queue in queues {
         answers.push(queue.execute_query(|request_id| Input::Barrier { request_id }));

@@ -1,6 +1,7 @@
 //! Runs a partition's cold reads on the runtime's blocking threads.
 
 use std::collections::VecDeque;
+use std::task::{Context, Poll};
 
 use tokio::task::JoinSet;
 use vireo_storage::{FinishedLoad, Load, NonBlockingWriter};
@@ -9,12 +10,11 @@ use vireo_storage::{FinishedLoad, Load, NonBlockingWriter};
 pub(super) struct Loads {
     waiting: VecDeque<Load>,
     running: JoinSet<Vec<FinishedLoad>>,
-    /// The result that has ended [`Self::wait_for_load`].
-    finished: Option<Vec<FinishedLoad>>,
 }
 
 impl Loads {
-    pub fn start_loads(&mut self, state: &mut NonBlockingWriter) {
+    /// Returns whether it has started any, after which [`Self::finish_loads`] must be called again.
+    pub fn start_loads(&mut self, state: &mut NonBlockingWriter) -> bool {
         self.waiting.extend(state.take_loads());
         // Tasks start only between batches, so they share all of the loads.
         let free_count = MAX_RUNNING_TASKS - self.running.len();
@@ -23,26 +23,21 @@ impl Loads {
             let loads = Vec::from_iter(self.waiting.drain(..self.waiting.len() / remaining_count));
             self.running.spawn_blocking(|| loads.into_iter().map(Load::run).collect());
         }
+        task_count > 0
     }
 
-    /// Returns whether any load has finished since the last call.
-    pub fn finish_loads(&mut self, state: &mut NonBlockingWriter) -> bool {
+    /// Returns whether any load has finished since the last call. The next one wakes `context`.
+    pub fn finish_loads(
+        &mut self,
+        state: &mut NonBlockingWriter,
+        context: &mut Context<'_>,
+    ) -> bool {
         let mut has_finished = false;
-        while let Some(loads) =
-            self.finished.take().map(Ok).or_else(|| self.running.try_join_next())
-        {
+        while let Poll::Ready(Some(loads)) = self.running.poll_join_next(context) {
             loads.expect(LOAD_INVARIANT).into_iter().for_each(|load| state.finish_load(load));
             has_finished = true;
         }
         has_finished
-    }
-
-    /// Never returns if no load is running. Cancel safe.
-    pub async fn wait_for_load(&mut self) {
-        match self.running.join_next().await {
-            Some(loads) => self.finished = Some(loads.expect(LOAD_INVARIANT)),
-            None => std::future::pending().await,
-        }
     }
 }
 

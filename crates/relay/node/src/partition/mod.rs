@@ -1,4 +1,4 @@
-//! The partitions' runtime. [`runner`] is the loop that a relay and an export share.
+//! The partitions' runtime. [`runner`] is the task that a relay and an export share.
 
 mod held_outputs;
 mod host;
@@ -9,6 +9,6 @@ mod runner;
 mod serving;
 
 pub(crate) use self::input_queue::{Completion, SharedQueue, wait_for_barriers};
-pub(crate) use self::release::release_batches;
-pub(crate) use self::runner::{Batch, Role, run_partition};
+pub(crate) use self::release::Releaser;
+pub(crate) use self::runner::{Batch, Role, Runner};
 pub(crate) use self::serving::ServingRole;

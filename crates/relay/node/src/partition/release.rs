@@ -2,6 +2,7 @@
 //! another path.
 
 use std::sync::Arc;
+use std::task::Poll;
 use std::time::Instant;
 
 use tokio::sync::mpsc::UnboundedReceiver;
@@ -11,6 +12,7 @@ use vireo_protocol::{Event, Timestamp};
 use super::Batch;
 use super::held_outputs::Reservation;
 use crate::Leader;
+use crate::event_loop::{Next, Stage, Task, TaskContext};
 use crate::latency::Phase;
 use crate::relay::create_no_lease_error;
 
@@ -23,23 +25,35 @@ pub(crate) struct CommittedBatch {
     pub(super) had_lease: bool,
 }
 
-pub(crate) async fn release_batches(
-    leader: Arc<Leader>,
-    mut durable_batches: UnboundedReceiver<(CommittedBatch, Instant)>,
-) {
-    while let Some((mut committed, durable_at)) = durable_batches.recv().await {
-        let (phases, traces) = (leader.relay.get_phase_durations(), &mut committed.batch.traces);
-        phases.end_phase(traces, Phase::Commit, durable_at);
-        phases.end_phase(traces, Phase::Release, Instant::now());
-        if let Some(committed_at) = committed.committed_at {
-            leader.relay.metrics.commit_duration.observe(committed_at.elapsed().as_secs_f64());
+/// Releases one partition's batches.
+pub(crate) struct Releaser {
+    pub leader: Arc<Leader>,
+    /// Each with the time at which it became durable.
+    pub durable_batches: UnboundedReceiver<(CommittedBatch, Instant)>,
+}
+
+impl Task for Releaser {
+    const STAGE: Stage = Stage::Release;
+
+    fn poll(&mut self, context: &mut TaskContext<'_>) -> Next {
+        let (leader, mut context) = (&self.leader, context.to_future_context());
+        while let Poll::Ready(next) = self.durable_batches.poll_recv(&mut context) {
+            let Some((mut committed, durable_at)) = next else { return Next::Finish };
+            let (phases, traces) =
+                (leader.relay.get_phase_durations(), &mut committed.batch.traces);
+            phases.end_phase(traces, Phase::Commit, durable_at);
+            phases.end_phase(traces, Phase::Release, Instant::now());
+            if let Some(committed_at) = committed.committed_at {
+                leader.relay.metrics.commit_duration.observe(committed_at.elapsed().as_secs_f64());
+            }
+            // The process may have been paused past the end of its lease.
+            if !committed.had_lease || leader.relay.lease.is_valid() {
+                release_batch(leader, committed.batch);
+            } else {
+                discard_batch(leader, committed.batch);
+            }
         }
-        // The process may have been paused past the end of its lease.
-        if !committed.had_lease || leader.relay.lease.is_valid() {
-            release_batch(&leader, committed.batch);
-        } else {
-            discard_batch(&leader, committed.batch);
-        }
+        Next::Wait(None)
     }
 }
 

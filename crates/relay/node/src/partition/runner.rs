@@ -1,15 +1,21 @@
-//! The loop of one partition: verify, handle, poll, commit.
+//! The batches of one partition: verify, handle, poll, commit.
 
+use std::sync::Arc;
+use std::task::Poll;
 use std::time::{Duration, Instant};
 
+use futures_util::FutureExt;
 use vireo_core::{Context, Host, Input, Output, ParkedInputs, Partition, RuntimeStatus};
-use vireo_protocol::{AccountRequest, FederationId, PeerMessage, Route, Verified, verify_batch};
+use vireo_protocol::{
+    AccountRequest, FederationId, InvalidSignature, PeerMessage, Route, Verified, verify_batch,
+};
 use vireo_reliability::PendingRequests;
-use vireo_storage::{NonBlockingWriter, Urgency, Writer};
+use vireo_storage::{NonBlockingWriter, Ticket, Urgency, Writer};
 
-use super::input_queue::{AdminReply, Completion, SharedQueue, TracedCompletion};
+use super::input_queue::{AdminReply, Completion, SharedQueue, TakenInputs, TracedCompletion};
 use super::loads::Loads;
 use crate::api::Reply;
+use crate::event_loop::{Next, Stage, Task, TaskContext};
 use crate::latency::Trace;
 use crate::link::Permit;
 
@@ -46,61 +52,89 @@ pub(crate) struct Batch {
     pub started_at: Option<Instant>,
 }
 
-/// Runs `partition` until a commit fails. It does not wait for a commit before the next batch.
-pub(crate) async fn run_partition(
-    partition: Partition,
-    role: impl Role,
-    queue: &SharedQueue,
-    writer: Writer,
-) {
-    let mut runner = Runner {
-        partition,
-        role,
-        state: NonBlockingWriter::new(writer),
-        loads: Loads::default(),
-        started_at: Instant::now(),
-        parked_inputs: ParkedInputs::default(),
-        replies: PendingRequests::default(),
-        admin_replies: PendingRequests::default(),
-    };
-    loop {
-        let delay = runner.process_batch(queue);
-        let is_congested = runner.state.writer.is_congested() || runner.role.is_congested();
-        if is_congested && runner.state.writer.commit(Urgency::Immediate).await.is_err() {
-            return queue.close();
-        }
-        // Lets the tasks that read sockets run, which also makes the next batch larger.
-        tokio::task::yield_now().await;
-        if !delay.is_zero() {
-            tokio::select! {
-                biased;
-                () = queue.input_queued.notified(), if !runner.parked_inputs.is_full() => {}
-                () = runner.loads.wait_for_load() => {}
-                () = tokio::time::sleep(delay) => {}
-            }
-        }
-    }
-}
-
-struct Runner<R> {
+/// Runs a partition until a commit fails. It does not wait for a commit before the next batch.
+pub(crate) struct Runner<R> {
     partition: Partition,
     role: R,
+    queue: Arc<SharedQueue>,
     state: NonBlockingWriter,
     loads: Loads,
+    /// Whether rows have been loaded since the last batch.
+    has_loaded: bool,
+    /// The commit that a congested partition waits for.
+    barrier: Option<Ticket>,
     started_at: Instant,
     parked_inputs: ParkedInputs<Option<Permit>>,
+    /// The rest of a batch that has exceeded [`MAX_HANDLING_TIME`]. It precedes the queue.
+    unhandled_inputs: Vec<(CheckedInput, Option<Permit>)>,
     /// The unanswered requests, each with the urgency of its answer.
     replies: PendingRequests<(Reply, Urgency)>,
     admin_replies: PendingRequests<AdminReply>,
 }
 
+type CheckedInput = Result<Verified<Input>, (Input, InvalidSignature)>;
+
+impl<R: Role + Send + 'static> Task for Runner<R> {
+    const STAGE: Stage = Stage::Batch;
+
+    fn poll(&mut self, context: &mut TaskContext<'_>) -> Next {
+        let mut future_context = context.to_future_context();
+        if let Some(barrier) = &mut self.barrier {
+            match barrier.poll_unpin(&mut future_context) {
+                Poll::Pending => return Next::Wait(None),
+                Poll::Ready(Ok(())) => self.barrier = None,
+                Poll::Ready(Err(_)) => {
+                    self.queue.close();
+                    return Next::Finish;
+                }
+            }
+        }
+        self.has_loaded |= self.loads.finish_loads(&mut self.state, &mut future_context);
+        let taken = match self.parked_inputs.is_full() || !self.unhandled_inputs.is_empty() {
+            true => TakenInputs::default(),
+            false => self.queue.take_batch(),
+        };
+        let (input_count, is_batch_full) = (taken.inputs.len(), taken.has_more_inputs);
+        let delay = self.process_batch(taken);
+        if self.loads.start_loads(&mut self.state) {
+            self.has_loaded = self.loads.finish_loads(&mut self.state, &mut future_context);
+        }
+        if self.state.writer.is_congested() || self.role.is_congested() {
+            self.barrier = Some(self.state.writer.commit(Urgency::Immediate));
+        }
+        self.queue.runner.register(context.waker);
+        let queued_count = if self.parked_inputs.is_full() { 0 } else { self.queue.count_inputs() };
+        let is_behind = is_batch_full || delay.is_zero() || !self.unhandled_inputs.is_empty();
+        if is_behind || queued_count > 0 || self.has_loaded || self.barrier.is_some() {
+            context.waker.wake_by_ref();
+        }
+        let interval = if is_behind { Duration::ZERO } else { compute_tick_interval(input_count) };
+        context.delay_next_tick(context.tick_started_at + interval);
+        Next::Wait(Instant::now().checked_add(delay))
+    }
+}
+
 impl<R: Role> Runner<R> {
+    pub fn new(partition: Partition, role: R, queue: Arc<SharedQueue>, writer: Writer) -> Self {
+        Self {
+            partition,
+            role,
+            queue,
+            state: NonBlockingWriter::new(writer),
+            loads: Loads::default(),
+            has_loaded: false,
+            barrier: None,
+            started_at: Instant::now(),
+            parked_inputs: ParkedInputs::default(),
+            unhandled_inputs: Vec::new(),
+            replies: PendingRequests::default(),
+            admin_replies: PendingRequests::default(),
+        }
+    }
+
     /// Returns the delay after which the partition has work even without input.
-    fn process_batch(&mut self, queue: &SharedQueue) -> Duration {
-        let is_full = self.parked_inputs.is_full();
-        let (inputs, completions, has_waiting_inputs) =
-            if is_full { Default::default() } else { queue.take_batch() };
-        let has_loaded = self.loads.finish_loads(&mut self.state);
+    fn process_batch(&mut self, taken: TakenInputs) -> Duration {
+        let TakenInputs { inputs, completions, has_waiting_inputs, .. } = taken;
         let traces = completions.iter().filter_map(|(_, trace)| *trace).collect();
         let mut batch = Batch { traces, started_at: Some(Instant::now()), ..Batch::default() };
         let permits = self.store_replies(&inputs, completions);
@@ -117,38 +151,38 @@ impl<R: Role> Runner<R> {
             outputs: &mut batch.outputs,
         };
         let mut resumed_inputs = Vec::new();
-        if has_loaded {
+        if std::mem::take(&mut self.has_loaded) {
             self.partition.resume_parked_work();
             resumed_inputs = self.parked_inputs.take_inputs();
         }
-        let mut handle = |context: &mut Context<'_>, input: &Verified<Input>| {
-            if is_awaited_verdict(input) {
-                batch.urgency = Urgency::Prompt;
-            }
-            self.partition.handle(context, input)
-        };
-        for (input, permit) in resumed_inputs {
-            batch.permits.extend(
-                self.parked_inputs
-                    .handle_input(input, permit, |input| handle(&mut context, input))
-                    .flatten(),
-            );
-        }
-        for (input, permit) in inputs.into_iter().zip(permits) {
+        let resumed_inputs = resumed_inputs.into_iter().map(|(input, permit)| (Ok(input), permit));
+        let mut inputs = resumed_inputs
+            .chain(std::mem::take(&mut self.unhandled_inputs))
+            .chain(inputs.into_iter().zip(permits));
+        let deadline = Instant::now() + MAX_HANDLING_TIME;
+        for (index, (input, permit)) in inputs.by_ref().enumerate() {
             batch.permits.extend(match input {
-                Ok(input) => self
-                    .parked_inputs
-                    .handle_input(input, permit, |input| handle(&mut context, input))
-                    .flatten(),
+                Ok(input) => {
+                    let handle = |input: &Verified<Input>| {
+                        if is_awaited_verdict(input) {
+                            batch.urgency = Urgency::Prompt;
+                        }
+                        self.partition.handle(&mut context, input)
+                    };
+                    self.parked_inputs.handle_input(input, permit, handle).flatten()
+                }
                 Err((input, error)) => {
                     context.outputs.extend(input.create_refusal(error.into()));
                     permit
                 }
             });
+            if (index + 1) % INPUTS_PER_TIME_CHECK == 0 && Instant::now() > deadline {
+                break;
+            }
         }
+        self.unhandled_inputs.extend(inputs);
         let delay = self.partition.poll(&mut context);
         self.attach_replies(&mut batch);
-        self.loads.start_loads(&mut self.state);
         self.role.commit_batch(&mut self.state.writer, batch);
         delay
     }
@@ -198,6 +232,22 @@ impl<R: Role> Runner<R> {
     }
 }
 
+/// Returns the minimum time between the start of a tick that had `input_count` inputs and the next.
+///
+/// Above `1 / INTERVAL_PER_INPUT` inputs a second, ticks therefore grow to their maximum, and below
+/// that rate they vanish. A lone client that waits for each answer is not delayed.
+fn compute_tick_interval(input_count: usize) -> Duration {
+    MAX_TICK_INTERVAL.min(INTERVAL_PER_INPUT * input_count.saturating_sub(1) as u32)
+}
+
 fn is_awaited_verdict(input: &Input) -> bool {
     matches!(input, Input::Peer { message: PeerMessage::FlowReply(reply), .. } if !reply.is_recipient_offline())
 }
+
+/// Reads block until the store has noticed that they wait for the disk. The loop's sockets and
+/// durable outputs then wait this long, instead of for all reads of a batch.
+const MAX_HANDLING_TIME: Duration = Duration::from_millis(20);
+const INPUTS_PER_TIME_CHECK: usize = 4;
+const INTERVAL_PER_INPUT: Duration = Duration::from_micros(250);
+/// The store's interval between groups under load. See `journal/event-loop.md`.
+const MAX_TICK_INTERVAL: Duration = Duration::from_millis(4);

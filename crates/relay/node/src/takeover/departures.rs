@@ -1,5 +1,7 @@
 //! Removes the accounts that have left a store without its knowledge.
 
+use std::sync::Arc;
+
 use anyhow::ensure;
 use futures_util::future::try_join_all;
 use vireo_core::{AccountState, AdminQuery, Input, MAX_ADMIN_ROWS};
@@ -15,7 +17,7 @@ pub(super) trait DepartureHost: DrainHost {
     /// Whether another relay has written the store, whose routes may then be forged.
     const IS_EXPORT: bool = true;
 
-    fn get_input_queue(&self, index: usize) -> &SharedQueue;
+    fn get_input_queue(&self, index: usize) -> &Arc<SharedQueue>;
 
     /// Continues the arrival of `account`, which a relay with a lease does by a timer.
     fn resume_arrival(&self, _account: AccountId) {}
@@ -32,7 +34,7 @@ pub(super) trait DepartureHost: DrainHost {
 impl DepartureHost for LeaderDrainHost<'_> {
     const IS_EXPORT: bool = false;
 
-    fn get_input_queue(&self, index: usize) -> &SharedQueue {
+    fn get_input_queue(&self, index: usize) -> &Arc<SharedQueue> {
         &self.0.input_queues[index]
     }
 

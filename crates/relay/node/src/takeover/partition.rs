@@ -20,14 +20,13 @@ use vireo_protocol::{
     Route, RouteRank, Signed, Timestamp, Verify,
 };
 use vireo_storage::{CommitQueue, Urgency, Writer};
-use vireo_transport::threads::follow_load;
 
 use super::departures::DepartureHost;
 use crate::Leader;
 use crate::directory::process_batches;
 use crate::drain::DrainHost;
 use crate::leader::sum_statistics;
-use crate::partition::{Batch, Completion, Role, SharedQueue, run_partition};
+use crate::partition::{Batch, Completion, Role, Runner, SharedQueue};
 
 /// The queues of one export.
 pub(super) struct ExportPartitions {
@@ -35,7 +34,7 @@ pub(super) struct ExportPartitions {
     id: TakeoverId,
     /// The `peers.blocklist` of the relay that is taken over.
     blocklist: HashSet<RelayId>,
-    inputs: Vec<SharedQueue>,
+    inputs: Vec<Arc<SharedQueue>>,
     operations: mpsc::Sender<RegisterOperation>,
 }
 
@@ -50,7 +49,7 @@ impl ExportPartitions {
         let (relay, partition_count) = (&leader.relay, leader.partition_count());
         let config =
             Config { relay: id.relay, exporter: Some(relay.id), ..relay.core_config.clone() };
-        let inputs = (0..partition_count).map(|_| SharedQueue::default()).collect();
+        let inputs = (0..partition_count).map(|_| Arc::default()).collect();
         let (operations, operation_receiver) = mpsc::channel(MAX_QUEUED_OPERATION_COUNT);
         let partitions = Arc::new(Self {
             leader,
@@ -62,11 +61,9 @@ impl ExportPartitions {
         let mut tasks = JoinSet::new();
         for index in 0..partition_count {
             let partition = Partition::new(config.clone(), index, partition_count);
-            let (partitions, writer) = (partitions.clone(), commit_queue.create_writer());
-            tasks.spawn(follow_load(async move {
-                run_partition(partition, ExportRole(&partitions), &partitions.inputs[index], writer)
-                    .await
-            }));
+            let (role, queue) = (ExportRole(partitions.clone()), partitions.inputs[index].clone());
+            let runner = Runner::new(partition, role, queue, commit_queue.create_writer());
+            tasks.spawn(partitions.leader.run_on_loop(index, runner));
         }
         tasks.spawn(partitions.clone().send_operations(operation_receiver));
         (partitions, tasks)
@@ -97,7 +94,7 @@ impl ExportPartitions {
 }
 
 impl DepartureHost for ExportPartitions {
-    fn get_input_queue(&self, index: usize) -> &SharedQueue {
+    fn get_input_queue(&self, index: usize) -> &Arc<SharedQueue> {
         &self.inputs[index]
     }
 
@@ -144,9 +141,9 @@ impl DrainHost for ExportPartitions {
 }
 
 /// Signs with the exporter's key. An export transmits no message, so it needs no route or credit.
-struct ExportRole<'a>(&'a ExportPartitions);
+struct ExportRole(Arc<ExportPartitions>);
 
-impl Role for ExportRole<'_> {
+impl Role for ExportRole {
     fn federation(&self) -> FederationId {
         self.0.leader.relay.federation
     }
@@ -187,7 +184,7 @@ impl Role for ExportRole<'_> {
     }
 }
 
-impl Host for ExportRole<'_> {
+impl Host for ExportRole {
     fn get_route(&mut self, _: AccountId) -> Option<Route> {
         None
     }

@@ -7,13 +7,12 @@ use axum::response::Response;
 use hyper_util::rt::TokioIo;
 use tungstenite::handshake::server::create_response_with_body;
 use vireo_protocol::{SocketQuery, WAIT_FOR_LEADERSHIP_HEADER};
-use vireo_transport::threads::follow_load;
 
 use super::extract::Query;
 use super::{Problem, ServiceState};
 use crate::api::dispatcher::Dispatcher;
 use crate::api::framing::MessageReader;
-use crate::api::listener::{Client, Stream};
+use crate::api::listener::{Client, HttpStream, detach_stream};
 use crate::api::session::Session;
 use crate::api::socket::Socket;
 
@@ -32,20 +31,20 @@ pub(super) async fn upgrade_to_socket(
         .map_err(|error| Problem::new_malformed(error.to_string()))?;
     tokio::spawn(async move {
         let Ok(upgraded) = hyper::upgrade::on(request).await else { return };
-        let parts = upgraded.downcast::<TokioIo<Stream>>().expect("the listener serves a Stream");
+        let parts =
+            upgraded.downcast::<TokioIo<HttpStream>>().expect("the listener serves that type");
         let mut reader = MessageReader::default();
-        reader.append_bytes(&parts.read_buf);
-        let session = Session::new(service.metrics().clone());
-        let (arrivals, protocol_version) = (client.arrivals.clone(), client.protocol_version);
-        let dispatcher = Dispatcher::new(service, session.clone(), client, info);
-        let mut socket =
-            Socket { stream: parts.io.into_inner(), arrivals, reader, session, dispatcher };
-        // A new task, so that the memory of the handshake is freed.
-        tokio::spawn(follow_load(async move {
-            if let Err(error) = socket.serve().await {
-                tracing::debug!(%error, protocol_version, "WebSocket connection failed");
+        reader.get_buffer().extend_from_slice(&parts.read_buf);
+        let stream = match detach_stream(parts.io.into_inner(), reader.get_buffer()) {
+            Ok(stream) => stream,
+            Err(error) => {
+                return tracing::debug!(%error, client.protocol_version, "WebSocket connection failed");
             }
-        }));
+        };
+        let session = Session::new(service.metrics().clone());
+        let dispatcher = Dispatcher::new(service.clone(), session.clone(), client, info);
+        let loops = service.backend.event_loops();
+        loops.spawn_task(loops.select_loop(), Socket::new(stream, reader, session, dispatcher));
     });
     Ok(response)
 }

@@ -1,0 +1,267 @@
+//! The thread of one loop.
+
+use std::cell::Cell;
+use std::collections::BTreeSet;
+use std::io::ErrorKind;
+use std::os::fd::RawFd;
+use std::panic::{AssertUnwindSafe, catch_unwind};
+use std::sync::Arc;
+use std::task::Waker;
+use std::time::{Duration, Instant};
+
+use mio::unix::SourceFd;
+use mio::{Events, Interest, Poll, Token};
+use slab::Slab;
+
+use super::inbox::{Inbox, Requests, WAKER_TOKEN};
+use super::stream::{READ_BUFFER_BYTES, Readiness};
+use super::{Next, SocketReader, Stage, Task, TaskContext};
+
+thread_local! {
+    static CURRENT_INDEX: Cell<Option<usize>> = const { Cell::new(None) };
+}
+
+/// Returns the index of the loop that runs on the calling thread, if any.
+pub(crate) fn get_current_index() -> Option<usize> {
+    CURRENT_INDEX.get()
+}
+
+/// The object-safe form of [`Task`].
+pub(super) trait AnyTask: Send {
+    fn get_stage(&self) -> Stage;
+    fn get_socket(&self) -> Option<RawFd>;
+    fn poll(&mut self, context: &mut TaskContext<'_>) -> Next;
+}
+
+impl<T: Task> AnyTask for T {
+    fn get_stage(&self) -> Stage {
+        T::STAGE
+    }
+
+    fn get_socket(&self) -> Option<RawFd> {
+        Task::get_socket(self)
+    }
+
+    fn poll(&mut self, context: &mut TaskContext<'_>) -> Next {
+        Task::poll(self, context)
+    }
+}
+
+pub(super) struct Executor {
+    loop_index: usize,
+    inboxes: Arc<[Arc<Inbox>]>,
+    poll: Poll,
+    events: Events,
+    tasks: TaskTable,
+    requests: Requests,
+    is_stopping: bool,
+    tick_started_at: Instant,
+    next_tick_at: Option<Instant>,
+    read_buffer: Box<[u8]>,
+    /// Empty between stages; kept for its capacity.
+    running_indexes: Vec<usize>,
+}
+
+#[derive(Default)]
+struct TaskTable {
+    slots: Slab<Slot>,
+    /// By stage, the slots that have `is_ready`.
+    ready_indexes: [Vec<usize>; STAGE_COUNT],
+    timers: BTreeSet<(Instant, usize)>,
+}
+
+struct Slot {
+    task: Box<dyn AnyTask>,
+    waker: Waker,
+    stage: Stage,
+    is_ready: bool,
+    readiness: Readiness,
+    /// It moves only to an earlier time until it expires, so traffic causes no timer updates.
+    timer: Option<Instant>,
+}
+
+impl Executor {
+    pub fn new(loop_index: usize, poll: Poll, inboxes: Arc<[Arc<Inbox>]>) -> Self {
+        Self {
+            loop_index,
+            inboxes,
+            poll,
+            events: Events::with_capacity(MAX_EVENTS_PER_TICK),
+            tasks: TaskTable::default(),
+            requests: Requests::default(),
+            is_stopping: false,
+            tick_started_at: Instant::now(),
+            next_tick_at: None,
+            read_buffer: vec![0; READ_BUFFER_BYTES].into(),
+            running_indexes: Vec::new(),
+        }
+    }
+
+    pub fn run(mut self) {
+        CURRENT_INDEX.set(Some(self.loop_index));
+        loop {
+            let is_tick_due = self.wait_for_work();
+            let is_last_tick = self.is_stopping;
+            for stage in [Stage::Release, Stage::LinkRead, Stage::Device, Stage::LinkWrite] {
+                self.run_stage(stage);
+            }
+            if is_last_tick {
+                return;
+            }
+            if is_tick_due {
+                self.run_stage(Stage::Batch);
+            }
+        }
+    }
+
+    /// Returns whether a tick is due. Otherwise only the stages before `Batch` may run.
+    fn wait_for_work(&mut self) -> bool {
+        self.take_requests();
+        while let Some(next_tick_at) = self.next_tick_at.filter(|&time| Instant::now() < time) {
+            if self.is_stopping || self.tasks.has_ready_task(..Stage::Batch as usize) {
+                return false;
+            }
+            self.inboxes[self.loop_index].pause_until(next_tick_at);
+            self.take_requests();
+        }
+        self.next_tick_at = None;
+        self.poll_sockets();
+        self.tick_started_at = Instant::now();
+        self.tasks.expire_timers(self.tick_started_at);
+        true
+    }
+
+    fn poll_sockets(&mut self) {
+        let is_idle = !self.is_stopping && !self.tasks.has_ready_task(..STAGE_COUNT);
+        let timeout = match is_idle && self.inboxes[self.loop_index].prepare_to_block() {
+            true => self.tasks.timers.first().map(|&(time, _)| time - Instant::now()),
+            false => Some(Duration::ZERO),
+        };
+        match self.poll.poll(&mut self.events, timeout) {
+            Err(error) if error.kind() == ErrorKind::Interrupted => {}
+            result => result.expect("the loop's poll has valid arguments"),
+        }
+        for event in self.events.iter().filter(|event| event.token() != WAKER_TOKEN) {
+            if let Some(slot) = self.tasks.slots.get_mut(event.token().0) {
+                slot.readiness.record_event(event);
+                self.tasks.mark_ready(event.token().0);
+            }
+        }
+    }
+
+    fn take_requests(&mut self) {
+        self.inboxes[self.loop_index].take_requests(&mut self.requests);
+        self.is_stopping |= std::mem::take(&mut self.requests.is_stopping);
+        self.requests.woken_indexes.drain(..).for_each(|index| self.tasks.mark_ready(index));
+        for task in std::mem::take(&mut self.requests.new_tasks) {
+            self.add_task(task);
+        }
+    }
+
+    fn add_task(&mut self, task: Box<dyn AnyTask>) {
+        let (index, stage) = (self.tasks.slots.vacant_key(), task.get_stage());
+        let mut readiness = Readiness::default();
+        // The first event reports what has arrived before.
+        if let Some(socket) = task.get_socket() {
+            let interest = Interest::READABLE | Interest::WRITABLE;
+            let result =
+                self.poll.registry().register(&mut SourceFd(&socket), Token(index), interest);
+            if let Err(error) = result {
+                tracing::warn!(%error, "cannot register a socket");
+                readiness = Readiness::Unregistered;
+            }
+        }
+        let waker = self.inboxes[self.loop_index].create_waker(index, stage == Stage::Release);
+        self.tasks.slots.insert(Slot {
+            task,
+            waker,
+            stage,
+            is_ready: false,
+            readiness,
+            timer: None,
+        });
+        self.tasks.mark_ready(index);
+    }
+
+    /// A task that becomes ready meanwhile waits for the next pass, so none can starve the others.
+    fn run_stage(&mut self, stage: Stage) {
+        self.take_requests();
+        let mut indexes = std::mem::take(&mut self.running_indexes);
+        std::mem::swap(&mut indexes, &mut self.tasks.ready_indexes[stage as usize]);
+        indexes.drain(..).for_each(|index| self.poll_task(index));
+        self.running_indexes = indexes;
+    }
+
+    fn poll_task(&mut self, index: usize) {
+        let slot = &mut self.tasks.slots[index];
+        slot.is_ready = false;
+        let mut context = TaskContext {
+            now: Instant::now(),
+            tick_started_at: self.tick_started_at,
+            waker: &slot.waker,
+            loop_index: self.loop_index,
+            reader: SocketReader { readiness: &mut slot.readiness, buffer: &mut self.read_buffer },
+            next_tick_at: &mut self.next_tick_at,
+        };
+        // The panic hook has reported a panic.
+        match catch_unwind(AssertUnwindSafe(|| slot.task.poll(&mut context))) {
+            Ok(Next::Wait(None)) => {}
+            Ok(Next::Wait(Some(deadline))) => self.tasks.set_timer(index, deadline),
+            Ok(Next::MoveTo(loop_index)) => {
+                let task = self.remove_task(index);
+                self.inboxes[loop_index].add_task(task);
+            }
+            Ok(Next::Finish) | Err(_) => {
+                let task = self.remove_task(index);
+                let _ = catch_unwind(AssertUnwindSafe(|| drop(task)));
+            }
+        }
+    }
+
+    fn remove_task(&mut self, index: usize) -> Box<dyn AnyTask> {
+        let Slot { task, timer, .. } = self.tasks.slots.remove(index);
+        if let Some(time) = timer {
+            self.tasks.timers.remove(&(time, index));
+        }
+        if let Some(socket) = task.get_socket() {
+            // It fails only if the registration has.
+            let _ = self.poll.registry().deregister(&mut SourceFd(&socket));
+        }
+        task
+    }
+}
+
+impl TaskTable {
+    fn has_ready_task(&self, stages: std::ops::RangeTo<usize>) -> bool {
+        self.ready_indexes[stages].iter().any(|indexes| !indexes.is_empty())
+    }
+
+    fn mark_ready(&mut self, index: usize) {
+        if let Some(slot) = self.slots.get_mut(index).filter(|slot| !slot.is_ready) {
+            slot.is_ready = true;
+            self.ready_indexes[slot.stage as usize].push(index);
+        }
+    }
+
+    fn set_timer(&mut self, index: usize, deadline: Instant) {
+        let timer = &mut self.slots[index].timer;
+        if timer.is_none_or(|time| deadline < time) {
+            if let Some(time) = timer.replace(deadline) {
+                self.timers.remove(&(time, index));
+            }
+            self.timers.insert((deadline, index));
+        }
+    }
+
+    fn expire_timers(&mut self, now: Instant) {
+        while let Some(&(_, index)) = self.timers.first().filter(|&&(time, _)| time <= now) {
+            self.timers.pop_first();
+            self.slots[index].timer = None;
+            self.mark_ready(index);
+        }
+    }
+}
+
+const STAGE_COUNT: usize = Stage::Batch as usize + 1;
+/// Reading this many sockets takes about 10 ms. The kernel keeps the other events in order.
+const MAX_EVENTS_PER_TICK: usize = 1024;
