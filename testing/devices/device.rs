@@ -139,6 +139,11 @@ impl Device {
         rows.map(|bytes| decode(&bytes.unwrap()).unwrap()).collect()
     }
 
+    pub fn read_profile_files(&self) -> Vec<u8> {
+        let files = self.directory.join("profile").read_dir().unwrap();
+        files.flat_map(|file| std::fs::read(file.unwrap().path()).unwrap_or_default()).collect()
+    }
+
     fn open_database(&self) -> rusqlite::Connection {
         rusqlite::Connection::open(self.directory.join("profile/profile.sqlite")).unwrap()
     }

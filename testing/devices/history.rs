@@ -1,7 +1,7 @@
 //! What one scenario did and observed. Times are measured from its start, when the scenario issues
 //! a command or receives an event.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use vireo_client::{
@@ -9,6 +9,7 @@ use vireo_client::{
 };
 
 use crate::envelopes::StoredEnvelope;
+use crate::revisions::RevisedMessage;
 
 #[derive(Clone, Default)]
 pub struct History {
@@ -16,6 +17,7 @@ pub struct History {
     pub devices: Vec<DeviceRecord>,
     pub runs: Vec<Run>,
     pub messages: Vec<MessageRecord>,
+    pub revised_messages: Vec<RevisedMessage>,
     /// The message for each key that a sending account has reported.
     pub message_indexes: BTreeMap<MessageKey, usize>,
     /// Crashes, and errors that no injected fault explains.
@@ -67,6 +69,10 @@ pub struct DeviceRecord {
 pub struct FinalState {
     pub entries: Vec<Entry>,
     pub sent: Vec<(usize, SentStatus)>,
+    /// The index and the version of each revised message in its conversations.
+    pub revised: Vec<(usize, usize)>,
+    /// The revised messages of which its files contain plaintext.
+    pub plaintexts: BTreeSet<usize>,
 }
 
 /// One process of a device.
@@ -105,7 +111,7 @@ pub enum Phase {
 
 /// Returns the plaintext of a message. Its length identifies it, so that its ciphertext does too.
 pub fn build_content(message_index: usize, is_large: bool) -> Vec<u8> {
-    assert!(message_index < MAX_MESSAGES, "message_index {message_index} exceeds the limit");
+    assert!(message_index < MAX_MESSAGES - 1, "message_index {message_index} exceeds the limit");
     let length = message_index + MAX_MESSAGES * if is_large { 64 } else { 1 };
     format!("message {message_index};").into_bytes().into_iter().cycle().take(length).collect()
 }
@@ -113,8 +119,9 @@ pub fn build_content(message_index: usize, is_large: bool) -> Vec<u8> {
 /// Returns the index of the message with exactly this plaintext.
 pub fn parse_content(content: &[u8]) -> Option<usize> {
     let message_index = convert_length_to_index(content.len());
-    (content == build_content(message_index, content.len() >= 2 * MAX_MESSAGES))
-        .then_some(message_index)
+    (message_index < MAX_MESSAGES - 1
+        && content == build_content(message_index, content.len() >= 2 * MAX_MESSAGES))
+    .then_some(message_index)
 }
 
 pub fn convert_length_to_index(content_length: usize) -> usize {
@@ -136,4 +143,5 @@ pub fn get_failed_key(kind: &EntryKind, account: AccountId) -> Option<(AccountId
     }
 }
 
-const MAX_MESSAGES: usize = 256;
+/// The last index stands for all revised messages.
+pub const MAX_MESSAGES: usize = 256;

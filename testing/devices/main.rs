@@ -1,5 +1,6 @@
 //! Drives the client library, one process for each device, through restores, imports, links,
-//! revocations, moves, recoveries, clock steps, kills and slow links, and checks the plaintexts.
+//! revocations, moves, recoveries, clock steps, kills and slow links, and checks the plaintexts,
+//! with their edits and deletions.
 //! Meanwhile relays are paused, killed and taken over.
 //!
 //! `VIREO_SEEDS=FIRST..END` selects the seeds, and `VIREO_CONCURRENT_SEEDS` how many run at once.
@@ -10,6 +11,7 @@ mod envelopes;
 mod history;
 mod proxy;
 mod relay_faults;
+mod revisions;
 mod scenario;
 mod worker;
 

@@ -5,10 +5,12 @@ use std::path::PathBuf;
 use serde::{Deserialize, Serialize};
 use tokio::io::{AsyncBufReadExt, BufReader};
 use vireo_client::{
-    AccountId, Client, Cursor, DeviceId, Draft, Entry, Error, MessageKey, Result, SentStatus,
+    AccountId, Client, Cursor, DeviceId, Draft, Entry, Error, MessageId, MessageKey, Result,
+    SentStatus,
 };
 
 use crate::history::{build_content, get_failed_key, parse_content};
+use crate::revisions::{Revision, parse_version, run_revision};
 
 /// Holds the JSON of a profile's directory and an [`Origin`].
 pub const WORKER_VARIABLE: &str = "VIREO_DEVICE_WORKER";
@@ -35,6 +37,7 @@ pub enum Command {
         code: String,
         share_account_key: bool,
     },
+    Revise(usize, Revision),
     Revoke(DeviceId),
     Move(String),
     Recover(String),
@@ -57,6 +60,7 @@ pub enum Event {
     Refused(usize),
     /// The conversation lists a failed message under this key.
     Identified(usize, MessageKey),
+    Revised(usize, Revision, Option<MessageId>),
     Revoked(DeviceId),
     Exported(String),
     Synchronized {
@@ -66,6 +70,7 @@ pub enum Event {
     Inspected {
         entries: Vec<Entry>,
         sent: Vec<(usize, SentStatus)>,
+        revised: Vec<(usize, usize)>,
     },
     /// A call failed.
     Error {
@@ -150,7 +155,9 @@ async fn print_timeline(client: Client) {
                 if let Some((recipient, key)) = get_failed_key(&entry.kind, client.account()) {
                     let messages =
                         client.read_conversation(recipient, None, usize::MAX).await.unwrap();
-                    if let Some(message) = messages.iter().find(|message| message.key == key) {
+                    if let Some(message) = messages.iter().find(|message| message.key == key)
+                        && parse_version(&message.content).is_none()
+                    {
                         print_event(&Event::Identified(
                             parse_content(&message.content).unwrap(),
                             key,
@@ -182,6 +189,9 @@ async fn run_command(client: &Client, command: Command) -> Result<()> {
                 result.inspect_err(|_| print_event(&Event::Refused(message_index)))?.key,
             )
         }
+        Command::Revise(index, revision) => {
+            Event::Revised(index, revision, run_revision(client, index, revision).await?)
+        }
         Command::Approve { code, share_account_key } => {
             return client.approve_link(&code.parse()?, share_account_key).await.map(drop);
         }
@@ -204,9 +214,10 @@ async fn run_command(client: &Client, command: Command) -> Result<()> {
 }
 
 async fn inspect_profile(client: &Client, contacts: Vec<AccountId>) -> Result<Event> {
-    let (mut entries, mut sent) = (Vec::<Entry>::new(), Vec::new());
+    let (mut entries, mut sent, mut revised) = (Vec::<Entry>::new(), Vec::new(), Vec::new());
     for contact in contacts {
         let messages = client.read_conversation(contact, None, usize::MAX).await?;
+        revised.extend(messages.iter().filter_map(|message| parse_version(&message.content)));
         sent.extend(
             messages
                 .iter()
@@ -216,7 +227,7 @@ async fn inspect_profile(client: &Client, contacts: Vec<AccountId>) -> Result<Ev
     loop {
         let page = client.read_history(entries.last().map(|entry| entry.cursor)).await?;
         if page.is_empty() {
-            return Ok(Event::Inspected { entries, sent });
+            return Ok(Event::Inspected { entries, sent, revised });
         }
         entries.extend(page);
     }

@@ -62,6 +62,40 @@ async fn client_of_each_release_works_with_the_home_and_the_client_of_the_other(
 
 #[tokio::test]
 #[ignore = "needs the previous release"]
+async fn old_client_shows_edits_as_messages_and_its_upgrade_keeps_them_deletable() {
+    let (federation, old_binary) = (start_federation().await, get_old_binary());
+    let run_command = async |binary: &str, name: &str, arguments: &[&str]| {
+        let profile = federation.root_directory().join(name);
+        let arguments = [&["--profile", profile.to_str().unwrap()], arguments].concat();
+        run_binary(binary, &arguments, "").await.expect_success()
+    };
+    let create = ["account", "create", "--relay", &federation.get_relay(OLD).url];
+    run_command(BINARY, "alice", &create).await;
+    let bob = run_command(&old_binary, "bob", &create).await.pop().unwrap();
+    let bob = bob["account"].as_str().unwrap();
+    let mut ids = Vec::new();
+    for options in [&["silent", "--silent"][..], &["expiring", "--lifetime", "1h"]] {
+        let lines = run_command(BINARY, "alice", &[&["send", bob], options].concat()).await;
+        ids.push(lines[0]["message_id"].as_str().unwrap().to_owned());
+    }
+    let delete_message = async |id, text| {
+        run_command(BINARY, "alice", &["message", "delete", id, "--scope", "everyone"]).await;
+        run_command(BINARY, "alice", &["send", bob, text, "--wait"]).await;
+    };
+    let read_timeline = async |binary| {
+        let entries = run_command(binary, "bob", &["timeline"]).await;
+        let labels = entries.iter().map(|entry| entry["text"].as_str().or(entry["kind"].as_str()));
+        Vec::from_iter(labels.flatten()).join(" ")
+    };
+    run_command(BINARY, "alice", &["message", "edit", &ids[0], "edit"]).await;
+    delete_message(&ids[0], "old").await;
+    assert_eq!(read_timeline(&old_binary).await, "silent expiring edit control old");
+    delete_message(&ids[1], "new").await;
+    assert_eq!(read_timeline(BINARY).await, "silent erased edit control old deleted new");
+}
+
+#[tokio::test]
+#[ignore = "needs the previous release"]
 async fn new_mirror_takes_over_an_old_relay() {
     let federation = start_with_new_directory().await;
     let (old, new) = (federation.create_account(OLD).await, federation.create_account(NEW).await);

@@ -3,12 +3,15 @@
 use std::collections::BTreeMap;
 
 use rusqlite::Connection;
-use vireo_protocol::{AccountId, DeviceId, MessageKey, encode};
+use vireo_protocol::{AccountId, DeviceId, MessageKey, decode, encode};
 
+use crate::message_id::HeaderId;
+use crate::payload::attributes::Attributes;
 use crate::peer::Recipient;
+use crate::profile::attributes::load_attributes;
 use crate::profile::device_lists::load_own_device_list;
 use crate::profile::outbox::{Copies, Job, queue_job};
-use crate::profile::sent::{load_record, raise_status};
+use crate::profile::sent::{SentRecord, load_record, raise_status};
 use crate::{MAX_CONTENT_BYTES, Result, SentStatus};
 
 /// Stores the status of a message that this device has sent, and copies a change.
@@ -56,7 +59,10 @@ pub(crate) fn queue_copies(
         let record = load_record(database, key, has_content)?;
         // Every device reads a message to its own account from the timeline.
         let Some(record) = record.filter(|record| record.recipient != account) else { continue };
-        let length = RECORD_BYTES + record.content.as_ref().map_or(0, |content| content.len());
+        let mut length = RECORD_BYTES + record.content.as_ref().map_or(0, |content| content.len());
+        if has_content && load_attributes(database, record.id)? != Attributes::default() {
+            length += ATTRIBUTES_BYTES;
+        }
         if length > free_bytes {
             batches.push((Vec::new(), Vec::new()));
             free_bytes = RECORD_BYTES + MAX_CONTENT_BYTES;
@@ -77,5 +83,22 @@ pub(crate) fn queue_copies(
     Ok(byte_count)
 }
 
+/// Returns the attributes that the envelope with the encoded `records` carries.
+pub(crate) fn load_copied_attributes(
+    database: &Connection,
+    records: &[u8],
+) -> Result<Vec<(HeaderId, Attributes)>> {
+    let mut copied = Vec::new();
+    for SentRecord { id, content, .. } in decode::<Vec<_>>(records).unwrap_or_default() {
+        let attributes = load_attributes(database, id)?;
+        if content.is_some() && attributes != Attributes::default() {
+            copied.push((id, attributes));
+        }
+    }
+    Ok(copied)
+}
+
+/// At least the encoded length of an id and its attributes.
+const ATTRIBUTES_BYTES: usize = 72;
 /// At least the encoded length of a record without its content.
 const RECORD_BYTES: usize = 80;

@@ -1,5 +1,7 @@
 //! A message to send, and the result of sending it.
 
+use std::time::Duration;
+
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use vireo_protocol::{AccountId, MessageKey, MessageStatus};
@@ -15,17 +17,37 @@ pub struct Draft {
     /// original result and sends nothing; other content is refused with `key_conflict`.
     /// `KEY`, `KEY/RECIPIENT` and `KEY/RECIPIENT/0` for one recipient name the same message.
     pub idempotency_key: Option<String>,
+    /// If set, every device of both accounts deletes the message this long after it is sent.
+    pub lifetime: Option<Duration>,
+    /// Whether the message causes no push wake-up and is never unread, as for a read receipt.
+    pub is_silent: bool,
 }
 
 impl Draft {
     /// Creates a draft without an idempotency key.
     pub fn new(recipient: AccountId, content: impl Into<Bytes>) -> Self {
-        Self { recipient, content: content.into(), idempotency_key: None }
+        Self {
+            recipient,
+            content: content.into(),
+            idempotency_key: None,
+            lifetime: None,
+            is_silent: false,
+        }
     }
 
     /// Sets the idempotency key.
     pub fn with_key(self, idempotency_key: impl Into<String>) -> Self {
         Self { idempotency_key: Some(idempotency_key.into()), ..self }
+    }
+
+    /// Makes the message disappear.
+    pub fn with_lifetime(self, lifetime: Duration) -> Self {
+        Self { lifetime: Some(lifetime), ..self }
+    }
+
+    /// Makes the message silent.
+    pub fn silent(self) -> Self {
+        Self { is_silent: true, ..self }
     }
 }
 

@@ -6,6 +6,8 @@ use vireo_protocol::{
     AccountId, Cursor, DeviceId, ErrorCode, ExpiryReason, MessageKey, MessageStatus, Timestamp,
 };
 
+use crate::MessageId;
+
 /// One position of the account's timeline.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Entry {
@@ -30,6 +32,12 @@ pub enum EntryKind {
         key: MessageKey,
         /// The plaintext.
         content: Bytes,
+        /// The argument of `edit_message` and `delete_message`.
+        id: MessageId,
+        /// When a disappearing message is deleted, on the home's clock.
+        expires_at: Option<Timestamp>,
+        /// Whether the sender asks for no notification.
+        is_silent: bool,
     },
     /// A message from this account will never be delivered.
     Expired {
@@ -96,7 +104,7 @@ pub enum EntryKind {
         reason: RepairFailure,
     },
     /// A position that the library has used for itself: a request to resend, a repeated message,
-    /// or copies of sent messages. Applications ignore it.
+    /// or the outcomes of sent messages. Applications ignore it.
     Control,
     /// This account's device list has changed, other than by a link.
     DevicesChanged {
@@ -123,6 +131,92 @@ pub enum EntryKind {
         /// The messages' keys.
         keys: Vec<MessageKey>,
     },
+    /// Another device of this account has sent or edited messages. `read_messages` returns their content.
+    Sent {
+        /// The sending device.
+        device: DeviceId,
+        /// The messages, which that device reports in batches.
+        messages: Vec<SentMessage>,
+    },
+    /// The author has edited a message to this account. The message itself may follow after a repair.
+    Edited {
+        /// The author, verified.
+        sender: AccountId,
+        /// The editing device, verified.
+        device: DeviceId,
+        /// The key of the edit.
+        key: MessageKey,
+        /// The new plaintext.
+        content: Bytes,
+        /// The edited message.
+        id: MessageId,
+        /// The highest revision applies, and among equal ones the content that sorts last.
+        revision: u32,
+    },
+    /// A message has been deleted by its author, or for this account by one of its devices. This device
+    /// has erased it.
+    Deleted {
+        /// The message's author.
+        sender: AccountId,
+        /// The deleted message.
+        id: MessageId,
+        /// Its key, unless it was deleted before it had one.
+        key: Option<MessageKey>,
+        /// Whether its author has deleted it for both accounts.
+        is_for_everyone: bool,
+    },
+    /// Replaces the `Message` and `Edited` entries of a message that is deleted or has disappeared.
+    Erased {
+        /// The message's author.
+        sender: AccountId,
+        /// The key of the replaced entry.
+        key: MessageKey,
+        /// The message.
+        id: MessageId,
+    },
+}
+
+impl EntryKind {
+    /// Returns the id of the received or deleted message that this entry concerns.
+    pub fn get_message_id(&self) -> Option<MessageId> {
+        match *self {
+            Self::Message { id, .. }
+            | Self::Edited { id, .. }
+            | Self::Deleted { id, .. }
+            | Self::Erased { id, .. } => Some(id),
+            _ => None,
+        }
+    }
+
+    /// Returns the sender and the key of an entry that a message's content has caused.
+    pub(crate) fn get_content_key(&mut self) -> Option<(AccountId, &mut MessageKey)> {
+        match self {
+            Self::Message { sender, key, .. }
+            | Self::Edited { sender, key, .. }
+            | Self::Erased { sender, key, .. } => Some((*sender, key)),
+            _ => None,
+        }
+    }
+
+    pub(crate) fn erase_content(&mut self) {
+        if let Self::Message { sender, key, id, .. } | Self::Edited { sender, key, id, .. } = *self
+        {
+            *self = Self::Erased { sender, key, id };
+        }
+    }
+}
+
+/// One message of an [`EntryKind::Sent`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SentMessage {
+    /// The sent or edited message.
+    pub id: MessageId,
+    /// The receiving account.
+    pub recipient: AccountId,
+    /// The key of the message, or of the edit.
+    pub key: MessageKey,
+    /// Whether the device has edited the message.
+    pub is_edit: bool,
 }
 
 /// Why an unreadable message is not sent again.

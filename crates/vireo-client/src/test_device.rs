@@ -13,8 +13,9 @@ use crate::crypto::prekeys::{create_identity, create_prekey_upload};
 use crate::crypto::ratchets::Run;
 use crate::crypto::sealer::{Sealer, Sender};
 use crate::entry::START_CURSOR;
+use crate::message_id::HeaderId;
 use crate::payload::notice::Notice;
-use crate::payload::{MessageId, Original, Purpose};
+use crate::payload::{Original, Purpose};
 use crate::peer::Recipient;
 use crate::profile::MIGRATIONS;
 use crate::profile::device_lists::{load_device_list, store_device_list};
@@ -129,7 +130,7 @@ impl TestDevice {
         let other = Self::new_unlisted(self.account_key.clone());
         other.set_devices(2, vec![device, other.identity.to_device()]);
         self.open_message(&other.seal_message(self, "starts the session")).unwrap();
-        let (id, key) = (MessageId([1; 16]), MessageKey::new(Timestamp::now(), [1; 10]));
+        let (id, key) = (HeaderId([1; 16]), MessageKey::new(Timestamp::now(), [1; 10]));
         let content = Some(b"text".to_vec().into());
         let record =
             SentRecord { id, key, recipient: account, status: SentStatus::Pending, content };

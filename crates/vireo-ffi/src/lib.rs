@@ -10,14 +10,15 @@ mod records;
 mod wake_ups;
 
 use std::collections::HashMap;
+use std::time::Duration;
 
 use futures_util::FutureExt;
 use futures_util::future::{BoxFuture, Shared, try_join_all};
 use parking_lot::Mutex;
-use vireo_client::{self as client, Cursor, PushSubscription};
+use vireo_client::{self as client, Cursor, PushSubscription, Scope};
 
 use crate::handle::ClientHandle;
-use crate::messages::{ConversationMessage, OutboxMessage};
+use crate::messages::{Conversation, ConversationMessage, OutboxMessage};
 use crate::process::{ProcessLocal, run_call};
 use crate::records::{
     Device, Draft, Entry, Error, Outcome, Route, SendResult, StandbyPreferences, parse_text,
@@ -103,19 +104,20 @@ impl Client {
     }
 
     /// Sends a message and waits until the home has saved it. With an `idempotency_key`, it is safe
-    /// to repeat a call that was cancelled or killed.
-    #[uniffi::method(default(idempotency_key = None))]
+    /// to repeat a call that was cancelled or killed. The other arguments are those of `Draft`.
+    #[uniffi::method(default(idempotency_key = None, lifetime = None, is_silent = false))]
     async fn send(
         &self,
         recipient: String,
         content: Vec<u8>,
         idempotency_key: Option<String>,
+        lifetime: Option<Duration>,
+        is_silent: bool,
     ) -> Result<Outcome> {
         self.0
             .run_call(|client| async move {
-                let saved =
-                    client.send(Draft { recipient, content, idempotency_key }.try_into()?).await?;
-                Ok(Outcome::new(saved.key, saved.status))
+                let draft = Draft { recipient, content, idempotency_key, lifetime, is_silent };
+                Ok(client.send(draft.try_into()?).await?.into())
             })
             .await
     }
@@ -176,6 +178,55 @@ impl Client {
                 let page = client.read_conversation(contact, before, limit as usize).await?;
                 Ok(page.into_iter().map(ConversationMessage::from).collect())
             })
+            .await
+    }
+
+    /// Lists the stored conversations, starting with the one that has the newest message.
+    async fn list_conversations(&self) -> Result<Vec<Conversation>> {
+        self.0
+            .run_call(|client| async move {
+                Ok(client.list_conversations().await?.into_iter().map(Into::into).collect())
+            })
+            .await
+    }
+
+    /// Reads the stored messages with `ids`. A deleted or unknown one is `None`.
+    async fn read_messages(&self, ids: Vec<String>) -> Result<Vec<Option<ConversationMessage>>> {
+        self.0
+            .run_call(|client| async move {
+                let ids = ids.iter().map(|id| parse_text(id)).collect::<Result<_>>()?;
+                let messages = client.read_messages(ids).await?.into_iter();
+                Ok(messages.map(|message| message.map(Into::into)).collect())
+            })
+            .await
+    }
+
+    /// Marks the messages from `contact` as read on this device: those up to `through`, or all stored ones.
+    #[uniffi::method(default(through = None))]
+    async fn mark_read(&self, contact: String, through: Option<Cursor>) -> Result<()> {
+        self.0
+            .run_call(|client| async move {
+                Ok(client.mark_read(parse_text(&contact)?, through).await?)
+            })
+            .await
+    }
+
+    /// Replaces the content of a message that this account has sent, and waits until the home has saved the edit.
+    async fn edit_message(&self, id: String, content: Vec<u8>) -> Result<Outcome> {
+        self.0
+            .run_call(|client| async move {
+                Ok(client.edit_message(parse_text(&id)?, content).await?.into())
+            })
+            .await
+    }
+
+    /// Deletes a message and its edits permanently, and waits until the home has saved the deletion for
+    /// the other devices in `scope`. Only the author's account can delete for everyone.
+    async fn delete_message(&self, id: String, scope: Scope) -> Result<()> {
+        self.0
+            .run_call(
+                |client| async move { Ok(client.delete_message(parse_text(&id)?, scope).await?) },
+            )
             .await
     }
 

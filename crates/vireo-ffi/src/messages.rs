@@ -1,6 +1,6 @@
 //! The outbox and conversations as UniFFI types.
 
-use vireo_client::{self as client, ExpiryReason};
+use vireo_client::{self as client, ExpiryReason, Scope};
 
 /// A message that the home has not saved yet.
 #[derive(uniffi::Record)]
@@ -59,6 +59,17 @@ pub(crate) struct ConversationMessage {
     /// Set while the message is queued in the outbox. Its `key` is then provisional.
     #[uniffi(default = None)]
     outbox_id: Option<u64>,
+    /// The argument of `edit_message` and `delete_message`.
+    #[uniffi(default = "")]
+    id: String,
+    /// That of the last edit, which `content` reflects; 0 without one.
+    #[uniffi(default = 0)]
+    revision: u32,
+    /// When a disappearing message is deleted, on the home's clock since the Unix epoch.
+    #[uniffi(default = None)]
+    expires_at_ms: Option<u64>,
+    #[uniffi(default = false)]
+    is_silent: bool,
 }
 
 impl From<client::ConversationMessage> for ConversationMessage {
@@ -83,6 +94,10 @@ impl From<client::ConversationMessage> for ConversationMessage {
         });
         Self {
             outbox_id: message.get_outbox_id(),
+            id: message.id.to_string(),
+            revision: message.revision,
+            expires_at_ms: message.expires_at.map(|time| time.0),
+            is_silent: message.is_silent,
             sender: message.sender.to_string(),
             device: message.device.to_string(),
             key: message.key.to_string(),
@@ -93,4 +108,47 @@ impl From<client::ConversationMessage> for ConversationMessage {
             detail,
         }
     }
+}
+
+/// The messages exchanged with one account. Silent messages count for neither field.
+#[derive(uniffi::Record)]
+pub(crate) struct Conversation {
+    contact: String,
+    /// With up to 256 bytes of its content.
+    last_message: ConversationMessage,
+    /// The received messages after the last `mark_read`.
+    unread_count: u64,
+}
+
+impl From<client::Conversation> for Conversation {
+    fn from(conversation: client::Conversation) -> Self {
+        Self {
+            contact: conversation.contact.to_string(),
+            last_message: conversation.last_message.into(),
+            unread_count: conversation.unread_count,
+        }
+    }
+}
+
+/// A message that another device of this account has sent or edited. `read_messages` returns its content.
+#[derive(uniffi::Record)]
+pub(crate) struct SentMessage {
+    id: String,
+    recipient: String,
+    key: String,
+    is_edit: bool,
+}
+
+impl From<client::SentMessage> for SentMessage {
+    fn from(client::SentMessage { id, recipient, key, is_edit }: client::SentMessage) -> Self {
+        Self { id: id.to_string(), recipient: recipient.to_string(), key: key.to_string(), is_edit }
+    }
+}
+
+/// The devices from which a message is deleted: this one, those of this account, or those of both accounts.
+#[uniffi::remote(Enum)]
+pub enum Scope {
+    Device,
+    Account,
+    Everyone,
 }

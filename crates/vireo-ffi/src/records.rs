@@ -2,8 +2,11 @@
 
 use std::fmt::Display;
 use std::str::FromStr;
+use std::time::Duration;
 
 use vireo_client::{self as client, Cursor, ExpiryReason, MessageKey, MessageStatus};
+
+use crate::messages::SentMessage;
 
 /// A failed call.
 #[derive(Debug, thiserror::Error, uniffi::Error)]
@@ -51,13 +54,26 @@ pub(crate) struct Draft {
     /// Any string. Sending again with it returns the original result and sends nothing.
     #[uniffi(default = None)]
     pub idempotency_key: Option<String>,
+    /// Every device of both accounts deletes the message this long after it is sent.
+    #[uniffi(default = None)]
+    pub lifetime: Option<Duration>,
+    /// Whether the message causes no push wake-up and is never unread, as for a read receipt.
+    #[uniffi(default = false)]
+    pub is_silent: bool,
 }
 
 impl TryFrom<Draft> for client::Draft {
     type Error = Error;
 
-    fn try_from(Draft { recipient, content, idempotency_key }: Draft) -> Result<Self, Error> {
-        Ok(Self { recipient: parse_text(&recipient)?, content: content.into(), idempotency_key })
+    fn try_from(draft: Draft) -> Result<Self, Error> {
+        let Draft { recipient, content, idempotency_key, lifetime, is_silent } = draft;
+        Ok(Self {
+            recipient: parse_text(&recipient)?,
+            content: content.into(),
+            idempotency_key,
+            lifetime,
+            is_silent,
+        })
     }
 }
 
@@ -78,6 +94,15 @@ pub(crate) struct Outcome {
     status: Status,
     /// Set if the message expired.
     reason: Option<ExpiryReason>,
+    /// The argument of `edit_message` and `delete_message`. Set by the calls that send.
+    #[uniffi(default = None)]
+    message_id: Option<String>,
+}
+
+impl From<client::Saved> for Outcome {
+    fn from(saved: client::Saved) -> Self {
+        Self { message_id: Some(saved.id.to_string()), ..Self::new(saved.key, saved.status) }
+    }
 }
 
 impl Outcome {
@@ -89,7 +114,7 @@ impl Outcome {
             MessageStatus::Expired(reason) => (Status::Expired, Some(reason)),
             MessageStatus::Unknown => (Status::Unknown, None),
         };
-        Self { key: key.to_string(), status, reason }
+        Self { key: key.to_string(), status, reason, message_id: None }
     }
 }
 
@@ -106,7 +131,7 @@ impl From<client::Result<client::Saved>> for SendResult {
         Self {
             error_code: result.as_ref().err().map(client::Error::to_code),
             error_detail: result.as_ref().err().map(client::Error::to_string),
-            saved: result.ok().map(|saved| Outcome::new(saved.key, saved.status)),
+            saved: result.ok().map(Outcome::from),
         }
     }
 }
@@ -118,6 +143,23 @@ pub(crate) struct Message {
     device: String,
     key: String,
     content: Vec<u8>,
+    /// The argument of `delete_message`.
+    #[uniffi(default = "")]
+    id: String,
+    /// When a disappearing message is deleted, on the home's clock since the Unix epoch.
+    #[uniffi(default = None)]
+    expires_at_ms: Option<u64>,
+    /// Whether the sender asks for no notification.
+    #[uniffi(default = false)]
+    is_silent: bool,
+}
+
+/// The author's edit of a received message.
+#[derive(uniffi::Record)]
+pub(crate) struct Edit {
+    content: Vec<u8>,
+    /// The highest revision applies, and among equal ones the content that sorts last.
+    revision: u32,
 }
 
 /// What a timeline entry reports.
@@ -136,6 +178,10 @@ pub(crate) enum EntryKind {
     DevicesChanged,
     SentMessagesMissing,
     Resent,
+    Sent,
+    Edited,
+    Deleted,
+    Erased,
 }
 
 /// One position of the timeline.
@@ -150,8 +196,8 @@ pub(crate) struct Entry {
     message: Option<Message>,
     /// The message from this account, for the kinds `Expired` and `Unknown`.
     outcome: Option<Outcome>,
-    /// That message's recipient, the linked or sending device, why a message is unreadable or failed, or the first
-    /// dropped position.
+    /// That message's recipient, the linked or sending device, why a message is unreadable or failed, the first
+    /// dropped position, or the scope of a deletion.
     detail: Option<String>,
     /// The sender of the message that the entry concerns. It is unverified for `Unreadable`.
     #[uniffi(default = None)]
@@ -174,6 +220,15 @@ pub(crate) struct Entry {
     /// The messages that were sent again to the device in `detail`, for the kind `Resent`.
     #[uniffi(default = [])]
     resent_keys: Vec<String>,
+    /// Set for the kinds `Message`, `Edited`, `Deleted` and `Erased`.
+    #[uniffi(default = None)]
+    message_id: Option<String>,
+    /// Set for the kind `Edited`.
+    #[uniffi(default = None)]
+    edit: Option<Edit>,
+    /// What the device in `detail` has sent or edited, for the kind `Sent`.
+    #[uniffi(default = [])]
+    sent_messages: Vec<SentMessage>,
 }
 
 impl From<client::Entry> for Entry {
@@ -181,6 +236,8 @@ impl From<client::Entry> for Entry {
         let (mut message, mut outcome, mut outbox_id) = (None, None, None);
         let (sender, recipient, key) = match entry.kind {
             client::EntryKind::Message { sender, key, .. }
+            | client::EntryKind::Edited { sender, key, .. }
+            | client::EntryKind::Erased { sender, key, .. }
             | client::EntryKind::Unreadable { claimed_sender: sender, key, .. } => {
                 (Some(sender), None, Some(key))
             }
@@ -194,15 +251,33 @@ impl From<client::Entry> for Entry {
             }
             client::EntryKind::SentMessagesMissing { key, .. } => (None, None, Some(key)),
             client::EntryKind::Resent { recipient, .. } => (None, Some(recipient), None),
+            client::EntryKind::Deleted { sender, key, .. } => (Some(sender), None, key),
             _ => (None, None, None),
         };
-        let mut resent_keys = Vec::new();
+        let (mut resent_keys, mut sent_messages, mut edit) = (Vec::new(), Vec::new(), None);
+        let message_id = entry.kind.get_message_id().map(|id| id.to_string());
         let (mut added_devices, mut removed_devices) = (Vec::new(), Vec::new());
         let (kind, detail) = match entry.kind {
-            client::EntryKind::Message { sender, device, key, content } => {
+            client::EntryKind::Message {
+                sender,
+                device,
+                key,
+                content,
+                expires_at,
+                is_silent,
+                ..
+            } => {
                 let (sender, device, key) =
                     (sender.to_string(), device.to_string(), key.to_string());
-                message = Some(Message { sender, device, key, content: content.into() });
+                message = Some(Message {
+                    sender,
+                    device,
+                    key,
+                    content: content.into(),
+                    id: message_id.clone().unwrap_or_default(),
+                    expires_at_ms: expires_at.map(|time| time.0),
+                    is_silent,
+                });
                 (EntryKind::Message, None)
             }
             client::EntryKind::Expired { recipient, key, reason } => {
@@ -240,6 +315,19 @@ impl From<client::Entry> for Entry {
                 resent_keys.extend(keys.iter().map(ToString::to_string));
                 (EntryKind::Resent, Some(device.to_string()))
             }
+            client::EntryKind::Sent { device, messages } => {
+                sent_messages.extend(messages.into_iter().map(SentMessage::from));
+                (EntryKind::Sent, Some(device.to_string()))
+            }
+            client::EntryKind::Edited { content, revision, .. } => {
+                edit = Some(Edit { content: content.into(), revision });
+                (EntryKind::Edited, None)
+            }
+            client::EntryKind::Deleted { is_for_everyone, .. } => (
+                EntryKind::Deleted,
+                Some(if is_for_everyone { "everyone" } else { "account" }.to_owned()),
+            ),
+            client::EntryKind::Erased { .. } => (EntryKind::Erased, None),
             client::EntryKind::Control => (EntryKind::Control, None),
         };
         Self {
@@ -256,6 +344,9 @@ impl From<client::Entry> for Entry {
             added_devices: added_devices.iter().map(ToString::to_string).collect(),
             removed_devices: removed_devices.iter().map(ToString::to_string).collect(),
             resent_keys,
+            message_id,
+            edit,
+            sent_messages,
         }
     }
 }

@@ -10,6 +10,7 @@ import tempfile
 import time
 import unittest
 from contextlib import closing, suppress
+from datetime import timedelta
 from pathlib import Path
 
 import vireo
@@ -191,6 +192,26 @@ class PackageTest(unittest.IsolatedAsyncioTestCase):
         self.assertEqual(
             await alice.read_conversation(bob.get_account_id(), before=page[-1].key), []
         )
+
+    async def test_message_is_edited_listed_and_deleted(self) -> None:
+        alice, bob = await self.create_client("alice", 0), await self.create_client("bob", 1)
+        saved = await alice.send(bob.get_account_id(), b"text", lifetime=timedelta(hours=1))
+        timeline = vireo.stream_timeline(bob)
+        message = (await anext(timeline)).message
+        self.assertEqual((message.id, message.is_silent), (saved.message_id, False))
+        self.assertIsNotNone(message.expires_at_ms)
+        await alice.edit_message(message.id, b"edited")
+        entry = await anext(timeline)
+        self.assertEqual((entry.message_id, entry.edit.content), (message.id, b"edited"))
+        [listed] = await bob.list_conversations()
+        self.assertEqual((listed.last_message.content, listed.unread_count), (b"edited", 1))
+        await bob.mark_read(listed.contact)
+        self.assertEqual((await bob.list_conversations())[0].unread_count, 0)
+        with self.assertRaisesRegex(vireo.Error.Failed, "only its author"):
+            await bob.delete_message(message.id, vireo.Scope.EVERYONE)
+        await alice.delete_message(message.id, vireo.Scope.EVERYONE)
+        self.assertEqual((await anext(timeline)).kind, vireo.EntryKind.DELETED)
+        self.assertEqual(await bob.read_messages([message.id]), [None])
 
     async def test_queued_message_is_listed_and_cancelled(self) -> None:
         account = (await self.create_client("alice", 0)).get_account_id()

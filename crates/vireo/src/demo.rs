@@ -152,16 +152,12 @@ impl Demo {
         );
         let mut timeline = bob.stream_timeline(None);
         for (index, &key) in keys.iter().enumerate() {
-            let expected = EntryKind::Message {
-                sender: alice.account(),
-                device: alice.device(),
-                key,
-                content: format_text(index).into(),
-            };
+            let expected = (alice.account(), alice.device(), key, format_text(index).into());
             let actual = timeline.next_entry().await?.kind;
             ensure!(
-                actual == expected,
-                "timeline position {} holds {actual:?}, expected {expected:?}",
+                matches!(&actual, EntryKind::Message { sender, device, key, content, .. }
+                    if (*sender, *device, *key, content.clone()) == expected),
+                "timeline position {} holds {actual:?}, expected the message {expected:?}",
                 index + 1
             );
         }

@@ -2,6 +2,7 @@
 
 mod causes;
 mod delivery;
+mod revisions;
 mod secrecy;
 pub mod tests;
 mod timelines;
@@ -50,6 +51,7 @@ pub fn check_history(history: &History) -> (Summary, Vec<Violation>) {
     checker.check_timelines(&mut report);
     checker.check_delivery(&mut report);
     checker.check_secrecy(&mut report);
+    checker.check_revisions(&mut report);
     (report.summary, report.violations)
 }
 

@@ -137,6 +137,27 @@ const CORRUPTIONS: &[Corruption] = &[
             EntryKind::DevicesChanged { added: Vec::new(), removed },
         );
     }),
+    ("no deleted plaintext", |target| {
+        let state = target.history.devices[target.reader_index].final_state.as_mut().unwrap();
+        state.plaintexts.extend(0..target.history.revised_messages.len());
+    }),
+    ("last edit", |target| {
+        target.history.revised_messages.iter_mut().for_each(|message| message.last_version += 1)
+    }),
+    ("deletion succeeds", |target| {
+        target
+            .history
+            .revised_messages
+            .iter_mut()
+            .for_each(|message| message.is_deletion_issued = true)
+    }),
+    ("revision has a cause", |target| {
+        target
+            .history
+            .revised_messages
+            .iter_mut()
+            .for_each(|message| message.is_deletion_issued = false)
+    }),
     ("message key reuse", |target| target.copy_envelope().digest.0[0] ^= 1),
     ("ratchet key reuse", |target| {
         let envelope = target.copy_envelope();

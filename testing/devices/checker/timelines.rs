@@ -4,7 +4,9 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use vireo_client::{Cursor, Entry, EntryKind};
 
+use super::revisions::is_same_or_erased;
 use super::{Checker, Report, verify_shown_message};
+use crate::revisions::parse_version;
 
 impl Checker<'_> {
     pub(super) fn check_timelines(&self, report: &mut Report) {
@@ -15,8 +17,9 @@ impl Checker<'_> {
             let device = &self.history.devices[device_index];
             if let Some(state) = &device.final_state
                 && run.restore_count == device.lost_periods.len()
-                && let Some(entry) =
-                    entries.into_iter().find(|entry| !state.entries.contains(entry))
+                && let Some(entry) = entries.into_iter().find(|entry| {
+                    !state.entries.iter().any(|current| is_same_or_erased(entry, current))
+                })
             {
                 report.add_violation(
                     "stable history",
@@ -70,7 +73,12 @@ impl Checker<'_> {
                     format!("device {device_index} has a gap before {cursor:?}"),
                 );
             }
-            let EntryKind::Message { sender, device, key, .. } = entry.kind else { continue };
+            let EntryKind::Message { sender, device, key, ref content, .. } = entry.kind else {
+                continue;
+            };
+            if parse_version(content).is_some() {
+                continue;
+            }
             let history = self.history;
             let index = verify_shown_message(entry).filter(|index| {
                 history.messages.get(*index).is_some_and(|message| {
@@ -132,7 +140,12 @@ fn check_repairs_end(device_index: usize, entries: &[Entry], report: &mut Report
     for entry in entries {
         let EntryKind::Unreadable { key: unreadable_key, .. } = entry.kind else { continue };
         let result = entries.iter().find_map(|entry| match entry.kind {
-            EntryKind::Message { key, .. } if key == unreadable_key => {
+            EntryKind::Message { key, .. }
+            | EntryKind::Edited { key, .. }
+            | EntryKind::Erased { key, .. }
+            | EntryKind::Deleted { key: Some(key), .. }
+                if key == unreadable_key =>
+            {
                 Some("repairs completed".to_owned())
             }
             EntryKind::RepairFailed { key, reason, .. } if key == unreadable_key => {

@@ -83,6 +83,7 @@ impl Scenario<'_> {
                 self.random.random::<[u32; 2]>().map(|value| value as usize);
             let delay_ms = *[0, 2, 10, 50, 200, 600].choose(&mut self.random).unwrap();
             self.run_action(action, device_choice % self.devices.len(), choice).await;
+            self.run_random_revision().await;
             self.handle_events_for(Duration::from_millis(delay_ms)).await;
         }
     }

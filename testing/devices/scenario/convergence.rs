@@ -43,11 +43,16 @@ impl Scenario<'_> {
                     return Ok(());
                 }
                 Err(RoundError::Violated(violations)) => return Err(violations),
-                Err(RoundError::AccountChanged) => self
-                    .history
-                    .messages
-                    .iter_mut()
-                    .for_each(|message| message.phase = Phase::Faults),
+                Err(RoundError::AccountChanged) => {
+                    self.history
+                        .messages
+                        .iter_mut()
+                        .for_each(|message| message.phase = Phase::Faults);
+                    self.history
+                        .revised_messages
+                        .iter_mut()
+                        .for_each(|message| message.is_steady = false);
+                }
             }
         }
     }
@@ -76,7 +81,7 @@ impl Scenario<'_> {
             self.restart_needed_devices(account_index, &active)?;
         }
         self.revoke_unfinished_devices(&accounts, &active).await?;
-        let mut summary = self.wait_for_correct_history(sessions, &accounts, &active).await?;
+        self.wait_for_correct_history(sessions, &accounts, &active).await?;
         for phase in [Phase::Repair, Phase::Steady] {
             for &device_index in &active {
                 let account_index = self.history.devices[device_index].account_index;
@@ -84,9 +89,13 @@ impl Scenario<'_> {
                     self.send_message(device_index, recipient_index, phase).await;
                 }
             }
-            summary = self.wait_for_correct_history(sessions, &accounts, &active).await?;
+            if phase == Phase::Steady {
+                self.send_steady_revisions(&active).await;
+            }
+            self.wait_for_correct_history(sessions, &accounts, &active).await?;
         }
-        Ok(summary)
+        self.revise_steady_messages(&active).await;
+        self.wait_for_correct_history(sessions, &accounts, &active).await
     }
 
     /// Until the delivery window ends, a sender waits for a listed device to read what others lack.

@@ -2,6 +2,7 @@
 
 mod actions;
 mod convergence;
+mod revisions;
 
 use std::collections::BTreeMap;
 use std::fmt::{Display, Write};
@@ -22,6 +23,7 @@ use crate::device::{Device, EventSender};
 use crate::history::{
     AccountRecord, DeviceRecord, FinalState, History, MessageRecord, Phase, Run, parse_content,
 };
+use crate::revisions::{Revision, find_plaintexts};
 use crate::worker::{Command, Event, Origin};
 
 pub struct Outcome {
@@ -39,6 +41,7 @@ pub async fn run_scenario(cluster: &Cluster, seed: u64) -> Outcome {
         cluster,
         federation: Federation::new(cluster.federation().clone(), SessionOptions::default()),
         random: StdRng::seed_from_u64(seed),
+        revision_random: StdRng::seed_from_u64(!seed),
         started_at: Instant::now(),
         devices: Vec::new(),
         directory: TempDir::with_prefix("vireo-devices-").unwrap(),
@@ -74,6 +77,7 @@ struct Scenario<'a> {
     cluster: &'a Cluster,
     federation: Federation,
     random: StdRng,
+    revision_random: StdRng,
     started_at: Instant,
     devices: Vec<Device>,
     directory: TempDir,
@@ -272,8 +276,17 @@ impl Scenario<'_> {
                 history.devices[device_index].acknowledgements.push((now, cursor));
                 self.progress.insert(device_index, (cursor, outbox_count));
             }
-            (Some(Event::Inspected { entries, sent }), _) => {
-                history.devices[device_index].final_state = Some(FinalState { entries, sent })
+            (Some(Event::Inspected { entries, sent, revised }), _) => {
+                let plaintexts = find_plaintexts(&self.devices[device_index].read_profile_files());
+                history.devices[device_index].final_state =
+                    Some(FinalState { entries, sent, revised, plaintexts })
+            }
+            (Some(Event::Revised(index, revision, id)), _) => {
+                let message = &mut history.revised_messages[index];
+                message.id = message.id.or(id);
+                if let Revision::Delete { issued_at, .. } = revision {
+                    message.deletions.push((device_index, issued_at));
+                }
             }
             (Some(Event::Error { code, detail }), _) => {
                 if !EXPECTED_ERROR_CODES.contains(&code.as_str()) {
@@ -293,12 +306,13 @@ fn describe_event(event: &Event) -> Option<String> {
                 EntryKind::Message { key, content, .. } => {
                     format!("{incarnation}:{position} Message {:?} {key}", parse_content(content))
                 }
-                _ => format!("{incarnation}:{position} {kind:?}"),
+                _ => format!("{incarnation}:{position} {:.400}", format!("{kind:?}")),
             })
         }
         Event::Ready(..)
         | Event::Accepted(_)
         | Event::Saved(..)
+        | Event::Revised(..)
         | Event::Revoked(_)
         | Event::Error { .. }
         | Event::StartFailed => Some(format!("{event:?}")),

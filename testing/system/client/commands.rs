@@ -143,3 +143,52 @@ async fn devices_are_linked_imported_listed_and_revoked() {
     );
     federation.run_user_command("laptop", &["timeline"]).await.expect_error("unauthorized");
 }
+
+#[tokio::test]
+async fn message_commands_and_the_conversation_list_print_the_documented_fields() {
+    let (federation, [alice, _]) = start_with_accounts().await;
+    let arguments = ["send", "bob", "text", "--lifetime", "1h", "--wait"];
+    let id = federation.query("alice", &arguments).await["message_id"].as_str().unwrap().to_owned();
+    federation.query("alice", &["message", "edit", &id, "edited"]).await;
+    federation.query("alice", &["send", "bob", "receipt", "--silent", "--wait"]).await;
+    let listed = federation.query("bob", &["conversation", "list"]).await;
+    let message = &listed["last_message"];
+    assert_eq!(
+        json!([
+            listed["contact"],
+            listed["unread_count"],
+            message["message_id"],
+            message["text"],
+            message["revision"]
+        ]),
+        json!([alice, 1, id, "edited", 1])
+    );
+    let lifetime_ms =
+        message["expires_at_ms"].as_i64().unwrap() - message["sent_at_ms"].as_i64().unwrap();
+    assert!((3_590_000..=3_600_000).contains(&lifetime_ms), "{lifetime_ms}");
+    federation.query("bob", &["conversation", "alice", "--mark-read", "--limit", "1"]).await;
+    assert_eq!(federation.query("bob", &["conversation"]).await["unread_count"], 0);
+
+    let delete = ["message", "delete", &id, "--scope", "everyone"];
+    let detail = federation.run_user_command("bob", &delete).await.expect_error("invalid_argument");
+    assert!(detail.contains("only its author"), "{detail}");
+    let expected = json!({ "message_id": id, "scope": "everyone", "deleted": true });
+    assert_eq!(federation.query("alice", &delete).await, expected);
+    federation.query("alice", &["send", "bob", "last", "--wait"]).await;
+    let entries = federation.run_user_command("bob", &["timeline"]).await.expect_success();
+    let summaries = entries
+        .iter()
+        .map(|entry| json!([entry["kind"], entry["message_id"] == id, entry["is_silent"]]));
+    assert_eq!(
+        Value::from_iter(summaries),
+        json!([
+            ["erased", true, null],
+            ["erased", true, null],
+            ["message", false, true],
+            ["deleted", true, null],
+            ["message", false, null]
+        ])
+    );
+    let arguments = ["send", "bob", "text", "--lifetime", "0s"];
+    federation.run_user_command("alice", &arguments).await.expect_error("invalid_argument");
+}

@@ -17,7 +17,7 @@ use crate::support::{BINARY, TestFederation, apply_timeout, wait_until};
 const MARKER: &str = "secret#";
 
 /// Returns the size of the files in `directory`, and the indexes of the messages that they contain.
-fn scan_profile(directory: &Path) -> (usize, BTreeSet<usize>) {
+pub(super) fn scan_profile(directory: &Path) -> (usize, BTreeSet<usize>) {
     // Closing a descriptor of the database in this process would release its SQLite locks.
     let paths = std::fs::read_dir(directory).unwrap().map(|file| file.unwrap().path());
     let bytes = std::process::Command::new("cat").args(paths).output().unwrap().stdout;

@@ -23,6 +23,7 @@ mod relay_time;
 mod repair;
 mod restore_check;
 mod restored_sender;
+mod revisions;
 
 use std::path::PathBuf;
 

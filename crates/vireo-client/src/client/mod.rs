@@ -4,7 +4,7 @@ mod account;
 mod archive;
 mod closure;
 mod contacts;
-pub(crate) mod conversation;
+mod conversations;
 mod devices;
 mod key_export;
 pub(crate) mod link;
@@ -108,6 +108,7 @@ impl Client {
         }
         // An empty request stores the results that the outbox holds.
         self.enqueue(Vec::new()).await?;
+        context.erase_expired_messages().await?;
         context.store_location().await
     }
 
@@ -180,6 +181,7 @@ impl Client {
         tasks.spawn(context.clone().run_outcome_polls());
         tasks.spawn(context.clone().run_sent_reviews());
         tasks.spawn(context.clone().run_maintenance());
+        tasks.spawn(context.clone().run_expiries());
         tasks.spawn(context.clone().run_route_checks());
         tasks.spawn(context.clone().run_device_records());
         Ok(Self { context, outbox, inbox: Arc::default(), _tasks: Arc::new(tasks) })

@@ -1,32 +1,58 @@
 //! The calls that send messages.
 
+use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use bytes::Bytes;
+use serde::{Deserialize, Serialize};
 use tokio::sync::oneshot;
-use vireo_protocol::{AccountId, ApiError};
+use vireo_protocol::{AccountId, ApiError, MessageKey, MessageStatus};
 
 use crate::outbox::EnqueueRequest;
 use crate::outbox::listing::{cancel_message, list_messages};
 use crate::profile::outbox::{RowId, find_last_queued_row, load_queued_row, load_result};
-use crate::{Client, Draft, Error, MAX_CONTENT_BYTES, OutboxMessage, Result, Saved};
+use crate::{Client, Draft, Error, MAX_CONTENT_BYTES, MessageId, OutboxMessage, Result, draft};
+
+/// The home has saved a message durably.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Saved {
+    /// The message's key.
+    pub key: MessageKey,
+    /// The message's status at the time of the response.
+    pub status: MessageStatus,
+    /// The argument of [`Client::edit_message`] and [`Client::delete_message`].
+    pub id: MessageId,
+}
+
+impl Saved {
+    pub(super) fn new(id: MessageId, draft::Saved { key, status }: draft::Saved) -> Self {
+        Self { key, status, id }
+    }
+}
 
 /// A message in the profile's outbox. Dropping this does not cancel it.
 pub struct Outgoing {
-    outbox_id: Option<u64>,
-    result: oneshot::Receiver<Result<Saved>>,
+    /// `None` if the draft was refused.
+    ids: Option<(u64, MessageId)>,
+    result: oneshot::Receiver<Result<draft::Saved>>,
 }
 
 impl Outgoing {
     /// Returns the id for [`Client::cancel_message`]; `None` if the draft's idempotency key
     /// conflicts, so that nothing was queued.
     pub fn outbox_id(&self) -> Option<u64> {
-        self.outbox_id
+        self.ids.map(|ids| ids.0)
+    }
+
+    /// Returns the message's id; `None` if nothing was queued.
+    pub fn get_message_id(&self) -> Option<MessageId> {
+        self.ids.map(|ids| ids.1)
     }
 
     /// Waits until the home has saved the message.
     pub async fn wait_until_saved(self) -> Result<Saved> {
-        self.result.await.map_err(|_| Error::Closed)?
+        let saved = self.result.await.map_err(|_| Error::Closed)??;
+        Ok(Saved::new(self.ids.ok_or(Error::Closed)?.1, saved))
     }
 }
 
@@ -49,9 +75,8 @@ impl Client {
     ) -> Result<Vec<Result<Saved>>> {
         let content = content.into();
         let drafts = recipients.iter().map(|&recipient| Draft {
-            recipient,
-            content: content.clone(),
             idempotency_key: idempotency_key.map(|key| format!("{key}/{recipient}")),
+            ..Draft::new(recipient, content.clone())
         });
         let mut results = Vec::new();
         for outgoing in self.enqueue(drafts.collect()).await? {
@@ -67,13 +92,20 @@ impl Client {
     pub async fn enqueue(&self, drafts: Vec<Draft>) -> Result<Vec<Outgoing>> {
         for draft in &drafts {
             ApiError::check_limit("message length", draft.content.len(), MAX_CONTENT_BYTES)?;
+            if let Some(lifetime) = draft.lifetime.filter(|lifetime| !LIFETIMES.contains(lifetime))
+            {
+                let detail = format!("lifetime is {lifetime:?}, expected 1 ms to 100 years");
+                return Err(Error::InvalidArgument(detail));
+            }
         }
         let (waiters, results): (_, Vec<_>) = drafts.iter().map(|_| oneshot::channel()).unzip();
         let (committed, commit) = oneshot::channel();
         let request = EnqueueRequest { drafts, waiters, committed };
         self.outbox.send(request).map_err(|_| Error::Closed)?;
         let ids = commit.await.map_err(|_| Error::Closed)??.into_iter();
-        Ok(ids.zip(results).map(|(outbox_id, result)| Outgoing { outbox_id, result }).collect())
+        let ids = ids
+            .map(|ids| ids.map(|(outbox_id, id)| (outbox_id, MessageId::new(self.account(), id))));
+        Ok(ids.zip(results).map(|(ids, result)| Outgoing { ids, result }).collect())
     }
 
     /// Waits until no row that is now queued for `recipient` is still queued.
@@ -91,12 +123,15 @@ impl Client {
     }
 
     /// Waits for the result of a row that the library has written to the outbox.
-    pub(crate) async fn wait_for_row(&self, id: RowId) -> Result<Saved> {
+    pub(crate) async fn wait_for_row(&self, id: RowId) -> Result<draft::Saved> {
         self.context.outbox_wakeup.notify_one();
+        let started_at = tokio::time::Instant::now();
         loop {
             match self.context.profile.read(move |database| load_result(database, id)).await? {
                 Some(result) => return result,
-                None => tokio::time::sleep(RESULT_POLL_INTERVAL).await,
+                None => {
+                    tokio::time::sleep(RESULT_POLL_INTERVAL.min(started_at.elapsed() / 4)).await
+                }
             }
         }
     }
@@ -117,4 +152,6 @@ impl Client {
     }
 }
 
+const LIFETIMES: RangeInclusive<Duration> =
+    Duration::from_millis(1)..=Duration::from_hours(36_525 * 24);
 const RESULT_POLL_INTERVAL: Duration = Duration::from_millis(20);

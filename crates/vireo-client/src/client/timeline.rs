@@ -96,6 +96,7 @@ impl Client {
     /// Reads one page of the stored entries after `after`, without the network. Empty at the end.
     pub async fn read_history(&self, after: Option<Cursor>) -> Result<Vec<Entry>> {
         let after = after.unwrap_or(START_CURSOR);
+        self.context.erase_expired_messages().await?;
         self.context.profile.read(move |database| load_entries(database, after)).await
     }
 

@@ -17,9 +17,10 @@ use super::lookahead::ContentKey;
 use super::prekeys::load_published_prekeys;
 use super::ratchets::{Ratchets, Run};
 use crate::Result;
+use crate::message_id::HeaderId;
 use crate::payload::notice::Notice;
 use crate::payload::repetition_keys::generate_repetition_key;
-use crate::payload::{Extension, Header, MessageId, Payload, Purpose, RepairToken};
+use crate::payload::{Extension, Header, Payload, Purpose, RepairToken};
 use crate::peer::Peer;
 use crate::profile::device_lists::load_own_device_list;
 use crate::profile::outbox::{RowId, store_envelope};
@@ -41,7 +42,7 @@ pub(crate) struct Sender {
 #[derive(Clone, Copy)]
 pub(crate) struct Label {
     pub purpose: Purpose,
-    pub id: MessageId,
+    pub id: HeaderId,
     /// Set in a resend.
     pub original_key: Option<MessageKey>,
     /// Whether any device that gets the envelope may request the content.
@@ -54,7 +55,7 @@ impl From<Purpose> for Label {
     fn from(purpose: Purpose) -> Self {
         Self {
             purpose,
-            id: MessageId::generate(),
+            id: HeaderId::generate(),
             original_key: None,
             has_token: purpose == Purpose::Message,
             is_repetition: false,
@@ -246,6 +247,7 @@ impl<'a> Sealer<'a> {
             Some(previous_key) => previous_key,
             None => load_flow_key(self.database, recipient)?,
         };
+        let is_silent = self.extensions.iter().any(|extension| matches!(extension, Extension::Attributes(attributes) if attributes.is_silent));
         wrapped_keys.extend(self.extensions.drain(..).map(|extension| extension.to_wrapped_key()));
         wrapped_keys.push(header.to_wrapped_key(previous_key));
         let ciphertext = match purpose {
@@ -255,7 +257,11 @@ impl<'a> Sealer<'a> {
         let sender_devices = self.sender_devices.clone();
         let payload = Payload { purpose, sender_devices, wrapped_keys, ciphertext };
         self.row_ids.push(id);
-        self.messages.push(Message { flow, key, ciphertext: encode(&payload).into() });
+        let mut ciphertext = encode(&payload);
+        if is_silent {
+            ciphertext.splice(..1, Message::SILENT_PREFIX);
+        }
+        self.messages.push(Message { flow, key, ciphertext: ciphertext.into() });
         if self.messages.len() == 1 << MAX_PROOF_LENGTH {
             self.store_envelopes()?;
         }

@@ -17,7 +17,9 @@ use super::ratchets::{Run, delete_obsolete_keys};
 use super::sealer::Sealer;
 use crate::approvals::state::{load_link_state, open_inherited_state, seal_inherited_state};
 use crate::device_list::MAX_REVOKED_DEVICES;
-use crate::payload::{Extension, MAX_ENVELOPE_RECEIPTS, MessageId, Payload, Purpose, ReadReceipt};
+use crate::message_id::HeaderId;
+use crate::payload::attributes::{Attributes, Edit, Expiry, Target};
+use crate::payload::{Extension, MAX_ENVELOPE_RECEIPTS, Payload, Purpose, ReadReceipt};
 use crate::profile::device_lists::load_own_device_list;
 use crate::repair::read_ranges::take_receipts;
 use crate::test_device::{FEDERATION, TestDevice};
@@ -200,9 +202,18 @@ fn largest_message_to_the_most_devices_fits_an_envelope() {
     let extensions = [
         Extension::Receipts(vec![receipt; MAX_ENVELOPE_RECEIPTS]),
         Extension::TransientSessions(vec![[0; 8]; MAX_ACTIVE_DEVICES]),
-        Extension::AliasIds([MessageId::generate(); 2]),
+        Extension::AliasIds([HeaderId::generate(); 2]),
+        Extension::Attributes(Attributes {
+            is_silent: true,
+            expiry: Some(Expiry::At(Timestamp(1 << 48))),
+            edit: Some(Edit {
+                target: Target { id: HeaderId::generate(), key: Some(key) },
+                revision: u32::MAX,
+            }),
+        }),
     ];
-    let extension_bytes = encode(&extensions.map(|extension| extension.to_wrapped_key())).len();
+    // The encoding of the list's length stands for the further byte of a silent message.
+    let extension_bytes = encode(&extensions.map(|extension| extension.to_wrapped_key())[..]).len();
     let byte_count = message.ciphertext.len() + extension_bytes;
     assert!(byte_count <= MAX_CIPHERTEXT_BYTES, "the envelope has {byte_count} bytes");
     assert!(devices.iter().all(|device| device.open_message(&message).unwrap() == text));

@@ -60,23 +60,25 @@ impl Context {
         let recipient = self.to_recipient();
         // The next page starts with the items that do not fit.
         let items = take_storable_items(&self.profile, &mut page.items).await?;
-        let store = self.profile.write(move |database| {
+        let store = move |database: &_| {
             store_items(database, recipient, items, page.appended_at, is_active)
-        });
-        let entry_count = store.await?;
+        };
+        let (entry_count, _) =
+            self.profile.write_with_deferred_erasure(store, |result| result.1).await?;
         self.outbox_wakeup.notify_one();
         self.review.wakeup.notify_one();
         Ok(entry_count)
     }
 }
 
+/// Returns the number of new entries, and whether one has removed deleted plaintext.
 fn store_items(
     database: &Connection,
     recipient: Recipient,
     items: Vec<Item>,
     dropped_at: Timestamp,
     is_active: bool,
-) -> Result<usize> {
+) -> Result<(usize, bool)> {
     let mut reader = EntryReader::new(database, recipient)?;
     // A closed account and a removed device get no further position.
     reader.start_archive(is_active && !StoredSettings::load_or_default(database)?.settings.closed);
@@ -106,11 +108,11 @@ fn store_items(
         store_cursor(database, cursor)?;
         entry_count += 1;
     }
-    reader.store_changes()?;
+    let has_erased = reader.store_changes()?;
     if find_last_placeholder(database)? != last_placeholder {
         report_unread_archives(database, recipient)?;
     }
-    Ok(entry_count)
+    Ok((entry_count, has_erased))
 }
 
 /// Lists the entries whose message this device had only requested, according to its notices in `items`.

@@ -16,12 +16,14 @@ use tokio_util::task::AbortOnDropHandle;
 use vireo_protocol::{Cursor, TimelineEntry, Timestamp};
 
 use crate::context::Context;
+use crate::conversations::deletion::delete_obsolete_deletions;
 use crate::crypto::ratchets::delete_obsolete_keys;
 use crate::entry::START_CURSOR;
 use crate::former_homes::Trigger;
 use crate::pages::capacity::take_storable_items;
 use crate::pages::positions::{Item, check_positions, verify_signatures};
 use crate::peer::Recipient;
+use crate::profile::attributes::delete_obsolete_attributes;
 use crate::profile::former_homes::report_unread_archives;
 use crate::profile::history::{insert_entry, load_cursor, store_cursor};
 use crate::profile::properties::Property;
@@ -117,7 +119,8 @@ async fn receive_entries(
             location.store_unless_outdated(database)?;
             store_items(database, recipient, items, now, replay.as_deref(), is_collecting)
         };
-        let (stored, has_only_messages) = context.profile.write(store).await?;
+        let StoredBatch { cursor: stored, has_only_messages, .. } =
+            context.profile.write_with_deferred_erasure(store, |batch| batch.has_erased).await?;
         if !has_only_messages {
             context.outbox_wakeup.notify_one();
             context.review.wakeup.notify_one();
@@ -128,8 +131,15 @@ async fn receive_entries(
     }
 }
 
-/// Stores the items that no other process has stored. Returns the history's cursor, and whether
-/// every new entry is a message, which leaves no work for other tasks.
+struct StoredBatch {
+    /// The history's cursor.
+    cursor: Cursor,
+    /// Whether every new entry is a message, which leaves no work for other tasks.
+    has_only_messages: bool,
+    has_erased: bool,
+}
+
+/// Stores the items that no other process has stored.
 fn store_items(
     database: &Connection,
     recipient: Recipient,
@@ -137,7 +147,7 @@ fn store_items(
     now: Timestamp,
     replay: Option<&Replay>,
     is_collecting: bool,
-) -> Result<(Cursor, bool)> {
+) -> Result<StoredBatch> {
     let previous = load_cursor(database)?;
     let mut stored = previous;
     let mut reader = EntryReader::new(database, recipient)?;
@@ -170,7 +180,7 @@ fn store_items(
         }
         stored = entry.cursor;
     }
-    reader.store_changes()?;
+    let has_erased = reader.store_changes()?;
     if has_gap {
         Repairs { database, own: recipient, now }.handle_timeline_gap()?;
         repeat_placeholders(database, recipient.account)?;
@@ -186,7 +196,7 @@ fn store_items(
     if let (true, Some(read_through)) = (is_collecting, read_through) {
         collect_garbage(database, read_through)?;
     }
-    Ok((stored, has_only_messages))
+    Ok(StoredBatch { cursor: stored, has_only_messages, has_erased })
 }
 
 /// The time of the last entry that was read before a garbage collection.
@@ -205,6 +215,8 @@ fn collect_garbage(database: &Connection, read_through: Timestamp) -> Result<()>
         delete_obsolete_keys(database, read_through)?;
         delete_obsolete_rows(database, read_through)?;
         delete_obsolete_records(database, read_through)?;
+        delete_obsolete_attributes(database)?;
+        delete_obsolete_deletions(database, read_through)?;
         CollectedThrough(read_through).store(database)?;
     }
     Ok(())

@@ -3,6 +3,7 @@
 mod approvals;
 mod blocks;
 pub(crate) mod devices;
+mod expiry;
 pub(crate) mod recorded_devices;
 mod route_check;
 mod settings;

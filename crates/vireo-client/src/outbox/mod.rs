@@ -36,21 +36,25 @@ use self::restore_check::CheckResult;
 use self::sealing::KeyState;
 use self::transaction::{Input, Output, run_transaction};
 use crate::context::Context;
+use crate::draft::Saved;
 use crate::entry::START_CURSOR;
 use crate::key_fetch::{FetchedKeys, KeyFetch, fetch_keys};
+use crate::message_id::HeaderId;
 use crate::profile::device_lists::store_device_list;
 use crate::profile::outbox::{RowId, SubmitResult};
 use crate::profile::sent::Anchor;
 use crate::session::{Submission, SubmitCallback};
-use crate::{Draft, Error, Result, Saved};
+use crate::{Draft, Error, Result};
 
 pub(crate) struct EnqueueRequest {
     pub drafts: Vec<Draft>,
     /// One for each draft.
     pub waiters: Vec<Waiter>,
-    /// Gets the outbox id of each draft.
-    pub committed: oneshot::Sender<Result<Vec<Option<u64>>>>,
+    pub committed: oneshot::Sender<Result<Vec<DraftIds>>>,
 }
+
+/// The outbox id and the header id, unless the draft was refused.
+type DraftIds = Option<(u64, HeaderId)>;
 
 type Waiter = oneshot::Sender<Result<Saved>>;
 
@@ -267,7 +271,9 @@ impl Outbox {
         for request in requests {
             let ids = result.as_ref().map_err(Error::clone).map(|output| {
                 let row_ids = &output.row_ids[waiters.len()..][..request.waiters.len()];
-                row_ids.iter().map(|id| id.as_ref().ok().map(|id| *id as u64)).collect()
+                let ids = row_ids.iter().zip(&output.header_ids[waiters.len()..]);
+                ids.map(|(id, header_id)| id.as_ref().ok().map(|id| *id as u64).zip(*header_id))
+                    .collect()
             });
             let _ = request.committed.send(ids);
             waiters.extend(request.waiters);

@@ -10,6 +10,7 @@ use vireo_protocol::{
 use super::restore_check::skip_refused_keys;
 use super::transaction::Output;
 use crate::copies::{copy_to_other_devices, queue_copies};
+use crate::draft::Saved;
 use crate::payload::notice::Notice;
 use crate::peer::{Peer, Recipient};
 use crate::profile::outbox::{self as table, ALL_ADDRESSEES, Copies, Job, RowId, SubmitResult};
@@ -22,7 +23,7 @@ use crate::profile::sql::Statements;
 use crate::reader::deferred::restore_deferred_entry;
 use crate::repair::Repairs;
 use crate::repair::read_ranges::repeat_receipts;
-use crate::{Error, Result, Saved, SentStatus};
+use crate::{Error, Result, SentStatus};
 
 /// The answers of one transaction.
 pub(crate) struct Results<'a> {

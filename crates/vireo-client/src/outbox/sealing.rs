@@ -12,8 +12,12 @@ use super::causal_order::find_preceding_key;
 use super::expiry_check::ExpiryCheck;
 use super::restore_check::RestoreChecks;
 use super::transaction::Output;
+use crate::conversations::deletion;
+use crate::conversations::expiry::start_lifetime;
+use crate::copies::load_copied_attributes;
 use crate::crypto::sealer::{Label, Sealer, Sender};
 use crate::key_fetch::{FetchedKeys, KeyFetch};
+use crate::payload::attributes::Attributes;
 use crate::payload::{Extension, Purpose};
 use crate::peer::Peer;
 use crate::profile::addressees::{Addressees, record_addressees};
@@ -272,8 +276,7 @@ impl Batch<'_> {
         devices: &[Device],
         QueuedRow { id: row_id, message_id: id, job, addressee_key, is_restored, mut content }: QueuedRow,
     ) -> Result<()> {
-        let is_deleted = self.deleted_rows.contains_row(row_id, job.as_ref());
-        self.has_erased |= is_deleted;
+        let mut is_deleted = self.deleted_rows.contains_row(row_id, job.as_ref());
         let label = match &job {
             None => Label {
                 purpose: Purpose::Message,
@@ -295,6 +298,20 @@ impl Batch<'_> {
                 Purpose::Notice.into()
             }
         };
+        if label.purpose == Purpose::Message {
+            let Sender { account, now, .. } = *self.sender;
+            let attributes = start_lifetime(self.database, account, label.id, now)?;
+            if attributes != Attributes::default() {
+                self.sealer.add_extension(Extension::Attributes(attributes));
+            }
+            is_deleted |=
+                deletion::is_deleted(self.database, account, attributes.get_target_id(label.id))?;
+        } else if label.purpose == Purpose::Copies
+            && let attributes @ [_, ..] = &load_copied_attributes(self.database, &content)?[..]
+        {
+            self.sealer.add_extension(Extension::CopiedAttributes(attributes.to_vec()));
+        }
+        self.has_erased |= is_deleted;
         if self.needs_alias_ids
             && let Some(ids) = table::derive_alias_ids(self.database, row_id, recipient)?
         {

@@ -12,9 +12,10 @@ use super::transaction::{Input, Output, run_transaction};
 use crate::context::outcomes::Outcome;
 use crate::crypto::prekeys::create_prekey_upload;
 use crate::crypto::sealer::Sender;
+use crate::draft::Saved;
 use crate::entry::START_CURSOR;
 use crate::key_fetch::FetchedKeys;
-use crate::payload::MessageId;
+use crate::message_id::HeaderId;
 use crate::payload::notice::Notice;
 use crate::profile::device_lists::load_device_list;
 use crate::profile::history::{delete_entries, insert_entry, store_cursor};
@@ -23,7 +24,7 @@ use crate::profile::sent::{list_pending_messages, load_record, load_status, rais
 use crate::profile::sql::{Encoded, Statements};
 use crate::repair::Repairs;
 use crate::test_device::{FEDERATION, TestDevice};
-use crate::{AccountId, Draft, Entry, EntryKind, Saved, SentStatus};
+use crate::{AccountId, Draft, Entry, EntryKind, SentStatus};
 
 const END_CURSOR: Cursor = Cursor { incarnation: 9, position: 0 };
 
@@ -210,7 +211,7 @@ fn alias_of_an_idempotency_key_conflicts_only_for_the_same_recipient() {
 const RECIPIENT: AccountId = AccountId([1; 32]);
 
 /// Returns the id that a draft with `key` gets, and restores the profile to before that draft.
-fn compute_draft_id(device: &TestDevice, key: &str) -> MessageId {
+fn compute_draft_id(device: &TestDevice, key: &str) -> HeaderId {
     let transaction = device.database.unchecked_transaction().unwrap();
     insert_draft(&transaction, &Draft::new(RECIPIENT, "text").with_key(key)).unwrap().unwrap();
     load_queued_row(&transaction, RECIPIENT, 0).unwrap().unwrap().message_id

@@ -12,9 +12,10 @@ use super::results::Results;
 use super::sealing::{KeyState, seal_queued_rows};
 use crate::context::outcomes::Outcome;
 use crate::crypto::sealer::Sender;
+use crate::draft::Saved;
 use crate::key_fetch::KeyFetch;
+use crate::message_id::HeaderId;
 use crate::omitted_copies::report_omitted_copies;
-use crate::payload::MessageId;
 use crate::peer::Recipient;
 use crate::profile::device_lists::store_device_list;
 use crate::profile::dropped_outcomes::{record_dropped_outcome, take_derived_outcomes};
@@ -22,7 +23,7 @@ use crate::profile::outbox::{self as table, RowId, SubmitResult};
 use crate::profile::sent::Anchor;
 use crate::profile::sql::Encoded;
 use crate::repair::Repairs;
-use crate::{Draft, Result, Saved};
+use crate::{Draft, Result};
 
 pub(super) struct Input {
     pub own: Recipient,
@@ -50,6 +51,7 @@ pub(super) struct Input {
 pub(super) struct Output {
     /// One for each draft.
     pub row_ids: Vec<Result<RowId, ApiError>>,
+    pub header_ids: Vec<Option<HeaderId>>,
     pub finished: Vec<(RowId, Result<Saved>)>,
     /// In key order, each with its incarnation.
     pub sealed: Vec<(RowId, Envelope, u64)>,
@@ -84,9 +86,11 @@ pub(super) fn run_transaction(
         store_results(database, &mut input, now, keys, &mut output)?;
         Repairs { database, own: input.own, now }.review_changed_recipients()?;
     }
-    let first_id = MessageId::generate();
+    let first_id = HeaderId::generate();
     for draft in &input.drafts {
-        let row_id = table::insert_draft_with_id(database, draft, first_id.generate_neighbor())?;
+        let ids = table::insert_draft_with_id(database, draft, first_id.generate_neighbor())?;
+        output.header_ids.push(ids.as_ref().ok().map(|ids| ids.1));
+        let row_id = ids.map(|ids| ids.0);
         input.polled_rows.extend(row_id.as_ref().ok().filter(|_| draft.idempotency_key.is_some()));
         output.row_ids.push(row_id);
     }

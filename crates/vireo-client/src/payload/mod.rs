@@ -1,7 +1,10 @@
 //! The format of an envelope's ciphertext.
 
+pub(crate) mod attributes;
 pub(crate) mod notice;
 pub(crate) mod repetition_keys;
+
+use std::collections::HashMap;
 
 use serde::{Deserialize, Serialize};
 use vireo_protocol::limits::MAX_CLOCK_SKEW;
@@ -9,7 +12,9 @@ use vireo_protocol::{
     ApiError, Blob, DeviceId, DeviceList, Digest, EncryptionKey, MessageKey, Signed, decode, encode,
 };
 
+use self::attributes::Attributes;
 use self::notice::{MAX_NOTICE_IDS, Notice};
+use crate::message_id::HeaderId;
 
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Payload {
@@ -90,7 +95,23 @@ impl Payload {
         })
     }
 
-    pub fn decode_alias_ids(&self) -> Option<[MessageId; 2]> {
+    pub fn decode_attributes(&self) -> Attributes {
+        let attributes = self.iter_extensions().find_map(|extension| match extension {
+            Extension::Attributes(attributes) => Some(attributes),
+            _ => None,
+        });
+        attributes.unwrap_or_default()
+    }
+
+    pub fn decode_copied_attributes(&self) -> HashMap<HeaderId, Attributes> {
+        let attributes = self.iter_extensions().find_map(|extension| match extension {
+            Extension::CopiedAttributes(attributes) => Some(attributes),
+            _ => None,
+        });
+        attributes.into_iter().flatten().collect()
+    }
+
+    pub fn decode_alias_ids(&self) -> Option<[HeaderId; 2]> {
         self.iter_extensions().find_map(|extension| match extension {
             Extension::AliasIds(ids) => Some(ids),
             _ => None,
@@ -118,7 +139,7 @@ impl Payload {
 /// upgraded at different times, and one that does not know the header still reads the message.
 #[derive(Clone, Copy, Serialize, Deserialize)]
 pub(crate) struct Header {
-    pub id: MessageId,
+    pub id: HeaderId,
     /// Set in a resend.
     pub original_key: Option<MessageKey>,
     /// Lets the recipient start a session with the sending device without that device's home.
@@ -152,7 +173,11 @@ pub(crate) enum Extension {
     /// The addressees of these [`Purpose::Copies`] for which the sender has no session and no prekey.
     UnreachableDevices(Vec<DeviceId>),
     /// The ids that the message has under the other forms of its idempotency key.
-    AliasIds([MessageId; 2]),
+    AliasIds([HeaderId; 2]),
+    /// Those of a [`Purpose::Message`], unless they are the default.
+    Attributes(Attributes),
+    /// Those of the messages in these [`Purpose::Copies`] that do not have the default.
+    CopiedAttributes(Vec<(HeaderId, Attributes)>),
 }
 
 impl Extension {
@@ -191,22 +216,6 @@ const HEADER_DEVICE: DeviceId = DeviceId([0; 32]);
 /// The header's `message_type`.
 const HEADER_VERSION: usize = 1;
 
-/// Identifies a message from its entry into the outbox, under whichever keys it is then sent.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct MessageId(pub [u8; 16]);
-
-impl MessageId {
-    pub fn generate() -> Self {
-        Self(rand::random())
-    }
-
-    /// Generates an id with the same prefix, which keeps the index writes of a batch on few pages.
-    pub fn generate_neighbor(mut self) -> Self {
-        self.0[4..].copy_from_slice(&rand::random::<[u8; 12]>());
-        self
-    }
-}
-
 /// Proves that a requester has had a message's first envelope. Resends and offers reveal only the id.
 #[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct RepairToken([u8; 16]);
@@ -216,7 +225,7 @@ impl RepairToken {
     /// such a message requests it instead, and reports the failure of that repair.
     pub const INVALID: Self = Self([0; 16]);
 
-    pub fn derive(device_seed: &[u8; 32], id: MessageId) -> Self {
+    pub fn derive(device_seed: &[u8; 32], id: HeaderId) -> Self {
         let digest = Digest::compute(&[b"vireo/repair-token/1", device_seed, &id.0]);
         Self(std::array::from_fn(|index| digest.0[index]))
     }
@@ -225,7 +234,7 @@ impl RepairToken {
 /// The message that a repair concerns.
 #[derive(Clone, Copy, Serialize, Deserialize)]
 pub(crate) struct Original {
-    pub id: MessageId,
+    pub id: HeaderId,
     pub key: MessageKey,
 }
 

@@ -3,7 +3,9 @@
 use serde::{Deserialize, Serialize};
 use vireo_protocol::{AccountId, Cursor, DeviceId, MessageKey, RelayId, Timestamp};
 
-use super::{MessageId, Original, RepairToken};
+use super::attributes::Target;
+use super::{Original, RepairToken};
+use crate::message_id::HeaderId;
 use crate::{RepairFailure, SentStatus};
 
 /// A signed message between libraries. It is not encrypted, so that it needs no working session.
@@ -12,7 +14,7 @@ pub(crate) enum Notice {
     /// Asks `device` to send a message again.
     RepairRequest { device: DeviceId, original: Original, token: Option<RepairToken> },
     /// Tells the requesting `device` that no resend follows.
-    RepairRefused { device: DeviceId, id: MessageId, reason: RepairFailure },
+    RepairRefused { device: DeviceId, id: HeaderId, reason: RepairFailure },
     /// From the requester to itself: ends the repair, unless the content has arrived by then.
     RepairEnded { sender: AccountId, original: Original, reason: RepairFailure },
     /// Tells the sending account that the requester no longer waits.
@@ -32,19 +34,19 @@ pub(crate) enum Notice {
     /// Names delivered messages that may be lost. Each of `devices` requests those that it lacks.
     Offer { devices: Vec<DeviceId>, originals: Vec<Original> },
     /// The messages that a device has shown, and those that it lacks and may not request.
-    OfferAnswer { shown: Vec<MessageId>, missing: Vec<MessageId> },
+    OfferAnswer { shown: Vec<HeaderId>, missing: Vec<HeaderId> },
     /// From a restored profile to `device`: asks for a new session, and names the messages that it
     /// had shown before the restore and cannot decrypt now.
-    Replayed { device: DeviceId, ids: Vec<MessageId> },
+    Replayed { device: DeviceId, ids: Vec<HeaderId> },
     /// From a device to its own account: the timeline entry for its resends.
     Resent { recipient: AccountId, device: DeviceId, keys: Vec<MessageKey> },
     /// From a device to itself: the position for an entry that it has read from an archive.
     Placeholder { id: PlaceholderId },
     /// From a device to its own account: it lacks these messages, which a device of `recipient`
     /// lacks too. With `is_requested`, it has refused that device's request.
-    NotStored { recipient: AccountId, ids: Vec<MessageId>, is_requested: bool },
+    NotStored { recipient: AccountId, ids: Vec<HeaderId>, is_requested: bool },
     /// A message that its sender took for a possible repetition is new to this device.
-    FirstRead { id: MessageId },
+    FirstRead { id: HeaderId },
     /// From a device to itself: the entries that it acknowledges without having shown their message.
     /// A restored profile resumes their repairs.
     Unshown { cursors: Vec<Cursor> },
@@ -59,6 +61,8 @@ pub(crate) enum Notice {
     UnreadArchives { archives: Vec<(Archive, u64)> },
     /// From an imported device to its own account: the home's highest key while `device` was the only one.
     OnlyDeviceKey { device: DeviceId, key: MessageKey },
+    /// Deletes a message: from its `author` to both accounts, or else from a device to its own account.
+    Deleted { author: AccountId, target: Target, is_for_everyone: bool },
 }
 
 impl Notice {
@@ -124,6 +128,7 @@ impl Notice {
                 Self::RepairRequest { .. }
                     | Self::OfferAnswer { .. }
                     | Self::FirstRead { .. }
+                    | Self::Deleted { .. }
                     | Self::Blocks { .. }
             )
     }

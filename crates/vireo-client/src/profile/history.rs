@@ -7,6 +7,7 @@ use super::dropped_outcomes::record_entry;
 use super::sent::delete_records;
 use super::space::ROW_BYTES;
 use super::sql::{Encoded, Statements};
+use super::stored_entry::Stored;
 use super::unsaved_erasure::DeletedRows;
 use crate::entry::START_CURSOR;
 use crate::{Entry, EntryKind, Result};
@@ -77,8 +78,9 @@ pub(crate) fn load_entries(database: &Connection, after: Cursor) -> Result<Vec<E
         && byte_count < MAX_PAGE_BYTES
         && let Some(row) = rows.next()?
     {
-        let Encoded::<Entry>(entry) = row.get(0)?;
-        if let EntryKind::Message { content, .. } = &entry.kind {
+        let Stored::<Entry>(entry) = row.get(0)?;
+        if let EntryKind::Message { content, .. } | EntryKind::Edited { content, .. } = &entry.kind
+        {
             byte_count += content.len();
         }
         entries.push(entry);
@@ -132,8 +134,8 @@ fn find_append_time(database: &Connection, through: Cursor) -> Result<Timestamp>
     }
     let sql = "SELECT entry FROM history WHERE (incarnation, position) <= (?, ?)
                ORDER BY incarnation DESC, position DESC LIMIT 1";
-    let entry: Option<Entry> = database.query_value(sql, convert_to_parameters(through))?;
-    Ok(entry.map_or(Timestamp(0), |entry| entry.appended_at))
+    let row = database.query_rows::<(Stored<Entry>,)>(sql, convert_to_parameters(through))?.pop();
+    Ok(row.map_or(Timestamp(0), |(Stored(entry),)| entry.appended_at))
 }
 
 fn convert_to_parameters(cursor: Cursor) -> [i64; 2] {

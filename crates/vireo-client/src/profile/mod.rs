@@ -4,6 +4,7 @@
 //! envelope or the history entry that it produced.
 
 pub(crate) mod addressees;
+pub(crate) mod attributes;
 pub(crate) mod contacts;
 pub(crate) mod device_lists;
 pub(crate) mod dropped_outcomes;
@@ -27,6 +28,7 @@ pub(crate) mod sent;
 pub(crate) mod settings;
 pub(crate) mod space;
 pub(crate) mod sql;
+pub(crate) mod stored_entry;
 pub(crate) mod unsaved_erasure;
 
 use std::path::{Path, PathBuf};
@@ -172,7 +174,7 @@ pub(crate) const MIGRATIONS: [&str; 7] = [
     include_str!("format_4.sql"),
     concat!(include_str!("format_5_sent.sql"), include_str!("format_5_repair.sql")),
     concat!(include_str!("format_6.sql"), include_str!("format_6_pages.sql")),
-    include_str!("format_7_keys.sql"),
+    concat!(include_str!("format_7_keys.sql"), include_str!("format_7_conversations.sql")),
 ];
 const FORMAT_VERSION: usize = MIGRATIONS.len();
 const DATABASE_FILE_NAME: &str = "profile.sqlite";

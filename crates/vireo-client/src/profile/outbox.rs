@@ -8,11 +8,15 @@ use vireo_protocol::{
     AccountId, ApiError, DeviceId, Digest, Envelope, ErrorCode, MessageKey, Timestamp,
 };
 
+use super::attributes::store_attributes;
 use super::properties::{Identity, Property};
 use super::sql::{Encoded, Statements};
+use crate::draft::Saved;
+use crate::message_id::HeaderId;
+use crate::payload::Original;
+use crate::payload::attributes::{Attributes, Expiry};
 use crate::payload::notice::Notice;
-use crate::payload::{MessageId, Original};
-use crate::{Draft, Error, Result, Saved};
+use crate::{Draft, Error, Result};
 
 pub(crate) type RowId = i64;
 
@@ -42,7 +46,7 @@ pub(crate) struct Copies {
 
 pub(crate) struct QueuedRow {
     pub id: RowId,
-    pub message_id: MessageId,
+    pub message_id: HeaderId,
     pub job: Option<Job>,
     /// Set if the message may have been sent before. It is then only for the addressees of this key.
     pub addressee_key: Option<MessageKey>,
@@ -59,43 +63,44 @@ pub(crate) fn insert_draft(
     database: &Connection,
     draft: &Draft,
 ) -> Result<Result<RowId, ApiError>> {
-    insert_draft_with_id(database, draft, MessageId::generate())
+    Ok(insert_draft_with_id(database, draft, HeaderId::generate())?.map(|(id, _)| id))
 }
 
-/// Like [`insert_draft`]. A draft with an idempotency key gets an id that is derived from that key,
+/// Like [`insert_draft`], and also returns the id. A draft with an idempotency key gets an id that is derived from that key,
 /// so that the recipient also recognizes a repetition by a restored profile.
 pub(crate) fn insert_draft_with_id(
     database: &Connection,
     draft: &Draft,
-    mut message_id: MessageId,
-) -> Result<Result<RowId, ApiError>> {
+    mut message_id: HeaderId,
+) -> Result<Result<(RowId, HeaderId), ApiError>> {
     let mut digest = None;
     if let Some(key) = &draft.idempotency_key {
         let expected = *digest.insert(Digest::compute(&[&draft.recipient.0, &draft.content]).0);
         // An alias that was used for another recipient names another message.
-        let sql = "SELECT id, digest FROM outbox WHERE idempotency_key = ?1
+        let sql = "SELECT id, digest, idempotency_key FROM outbox WHERE idempotency_key = ?1
                    AND (?1 = ?2 OR digest = ?3 OR keyed_recipient = ?4)";
         let mut rows = Vec::new();
         let mut aliases = list_key_aliases(key, draft.recipient);
         let [.., base] = &aliases;
-        let id_key = if SharedAliasIds::load(database)?.is_some() { base } else { key }.clone();
+        let shared_key = SharedAliasIds::load(database)?.map(|_| base.clone());
         // Format 5 may have a message for each alias.
         aliases.sort_by_key(|alias| alias != key);
         for alias in aliases {
-            rows.extend(
-                database.query_rows::<(RowId, [u8; 32])>(
-                    sql,
-                    (alias, key, expected, draft.recipient.0),
-                )?,
-            );
+            rows.extend(database.query_rows::<(RowId, [u8; 32], String)>(
+                sql,
+                (alias, key, expected, draft.recipient.0),
+            )?);
         }
-        if let Some(&(id, _)) = rows.iter().find(|(_, stored)| *stored == expected) {
-            return Ok(Ok(id));
+        if let Some((id, _, alias)) = rows.iter().find(|(_, stored, _)| *stored == expected) {
+            return Ok(Ok((
+                *id,
+                derive_keyed_id(database, &expected, shared_key.as_ref().unwrap_or(alias))?,
+            )));
         } else if !rows.is_empty() {
             let detail = format!("key {key:?} was used with another recipient or content");
             return Ok(Err(ApiError::new(ErrorCode::KeyConflict, detail)));
         }
-        message_id = derive_keyed_id(database, &expected, &id_key)?;
+        message_id = derive_keyed_id(database, &expected, shared_key.as_ref().unwrap_or(key))?;
         // A restored profile may have this message's id, without its content.
         let sql = "DELETE FROM sent WHERE message_id = ? AND is_orphaned AND device IS NULL";
         database.execute_cached(sql, [message_id.0])?;
@@ -105,7 +110,13 @@ pub(crate) fn insert_draft_with_id(
     database.execute_cached(sql, (&draft.idempotency_key, digest, recipient))?;
     let id = database.last_insert_rowid();
     insert_queued_row(database, id, draft.recipient, message_id, &draft.content)?;
-    Ok(Ok(id))
+    let attributes = Attributes {
+        is_silent: draft.is_silent,
+        expiry: draft.lifetime.map(Expiry::After),
+        edit: None,
+    };
+    store_attributes(database, message_id, attributes)?;
+    Ok(Ok((id, message_id)))
 }
 
 /// Marks a device that derives one message id for all aliases of an idempotency key. A device of an
@@ -122,7 +133,7 @@ pub(crate) fn derive_alias_ids(
     database: &Connection,
     id: RowId,
     recipient: AccountId,
-) -> Result<Option<[MessageId; 2]>> {
+) -> Result<Option<[HeaderId; 2]>> {
     let sql =
         "SELECT idempotency_key, digest FROM outbox WHERE id = ? AND idempotency_key IS NOT NULL";
     let Some((key, digest)) = database.query_rows::<(String, [u8; 32])>(sql, [id])?.pop() else {
@@ -139,7 +150,7 @@ pub(crate) fn derive_alias_ids(
     Ok(ids.try_into().ok())
 }
 
-fn derive_keyed_id(database: &Connection, digest: &[u8; 32], key: &str) -> Result<MessageId> {
+fn derive_keyed_id(database: &Connection, digest: &[u8; 32], key: &str) -> Result<HeaderId> {
     derive_message_id(database, &[digest, key.as_bytes()].concat())
 }
 
@@ -156,7 +167,7 @@ pub(crate) fn queue_notice(
     recipient: AccountId,
     notice: Notice,
 ) -> Result<()> {
-    queue_job(database, recipient, &Job::Notice(notice), &[])
+    queue_job(database, recipient, &Job::Notice(notice), &[]).map(drop)
 }
 
 pub(crate) fn queue_job(
@@ -164,17 +175,18 @@ pub(crate) fn queue_job(
     recipient: AccountId,
     job: &Job,
     content: &[u8],
-) -> Result<()> {
-    // No answer would reveal the loss of this notice.
+) -> Result<RowId> {
+    // No answer would reveal the loss of these notices.
     let repeat_for =
-        matches!(job, Job::Notice(Notice::RepairAbandoned { .. })).then_some(recipient.0);
+        matches!(job, Job::Notice(Notice::RepairAbandoned { .. } | Notice::Deleted { .. }))
+            .then_some(recipient.0);
     let sql = "INSERT INTO outbox (job, repeat_for) VALUES (?, ?)";
     database.execute_cached(sql, (Encoded(job), repeat_for))?;
     let id = database.last_insert_rowid();
     if matches!(job, Job::Notice(notice) if notice.is_reply()) {
         database.execute_cached("INSERT INTO outbox_replies VALUES (?)", [id])?;
     }
-    insert_queued_row(database, id, recipient, MessageId::generate(), content)
+    insert_queued_row(database, id, recipient, HeaderId::generate(), content).map(|()| id)
 }
 
 /// Queues again the notices that a recovery may have lost: those to `recipient`, or all. Returns their number.
@@ -202,7 +214,7 @@ pub(crate) fn insert_queued_row(
     database: &Connection,
     id: RowId,
     recipient: AccountId,
-    message_id: MessageId,
+    message_id: HeaderId,
     content: &[u8],
 ) -> Result<()> {
     #[expect(clippy::disallowed_methods, reason = "it is only displayed, and must work offline")]
@@ -258,9 +270,8 @@ pub(crate) fn load_queued_row(
     )?;
     let Some((id, message_id, job, addressee_key, content)) = rows.pop() else { return Ok(None) };
     let message_id = match message_id {
-        Some(bytes) => MessageId(bytes),
-        // Queued by format 3. Every restored copy of the profile derives the same id.
-        None => derive_message_id(database, &id.to_be_bytes())?,
+        Some(bytes) => HeaderId(bytes),
+        None => derive_format_3_id(database, id)?,
     };
     Ok(Some(QueuedRow {
         id,
@@ -270,6 +281,11 @@ pub(crate) fn load_queued_row(
         is_restored: addressee_key == Some(ALL_ADDRESSEES.0),
         content,
     }))
+}
+
+/// Returns the id of a row that format 3 has queued. Every restored copy of the profile derives the same.
+pub(crate) fn derive_format_3_id(database: &Connection, id: RowId) -> Result<HeaderId> {
+    derive_message_id(database, &id.to_be_bytes())
 }
 
 pub(crate) fn store_envelope(
@@ -361,11 +377,11 @@ impl Property for CollectedAt {
 }
 
 /// The device's secret keeps a relay from testing guesses of `input` against the id.
-fn derive_message_id(database: &Connection, input: &[u8]) -> Result<MessageId> {
+fn derive_message_id(database: &Connection, input: &[u8]) -> Result<HeaderId> {
     let identity = Identity::load(database)?
         .ok_or_else(|| Error::Profile("the profile has no device key".to_owned()))?;
     let digest = Digest::compute(&[b"vireo/message-id/1", &identity.device_seed, input]);
-    Ok(MessageId(std::array::from_fn(|index| digest.0[index])))
+    Ok(HeaderId(std::array::from_fn(|index| digest.0[index])))
 }
 
 /// How long a result stays for another process that waits for it.

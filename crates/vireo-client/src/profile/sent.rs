@@ -10,14 +10,14 @@ use super::dropped_outcomes::take_early_failure;
 use super::space::ROW_BYTES;
 use super::sql::{Encoded, Statements};
 use super::unsaved_erasure::DeletedRows;
-use crate::payload::MessageId;
+use crate::message_id::HeaderId;
 use crate::payload::repetition_keys::is_repetition_key;
 use crate::{Result, SentStatus};
 
 /// A sent message. Its encoding is part of the format of copies.
 #[derive(Serialize, Deserialize)]
 pub(crate) struct SentRecord {
-    pub id: MessageId,
+    pub id: HeaderId,
     pub key: MessageKey,
     pub recipient: AccountId,
     pub status: SentStatus,
@@ -114,7 +114,7 @@ fn insert_record(
 pub(crate) fn find_key(
     database: &Connection,
     recipient: AccountId,
-    id: MessageId,
+    id: HeaderId,
 ) -> Result<Option<MessageKey>> {
     let sql = "SELECT key FROM sent WHERE message_id = ? AND recipient = ?";
     database.query_value(sql, (id.0, recipient.0))

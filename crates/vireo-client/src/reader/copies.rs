@@ -2,21 +2,24 @@
 
 use bytes::Bytes;
 use vireo_protocol::limits::MAX_CLOCK_SKEW;
-use vireo_protocol::{MessageKey, decode};
+use vireo_protocol::{DeviceId, MessageKey, decode};
 
 use super::EntryReader;
-use crate::EntryKind;
+use crate::conversations::deletion::is_deleted;
+use crate::conversations::expiry::schedule_expiry;
 use crate::crypto::opener::{OpenError, create_unreadable_error};
 use crate::device_list::compute_incarnation;
 use crate::payload::Payload;
 use crate::payload::notice::Notice;
 use crate::peer::Peer;
+use crate::profile::attributes::store_attributes;
 use crate::profile::outbox::{JOB_RETENTION, find_job, queue_notice};
-use crate::profile::sent::{SentRecord, store_copied_record};
+use crate::profile::sent::{SentRecord, find_key, store_copied_record};
+use crate::{EntryKind, MessageId, Result, SentMessage};
 
 impl EntryReader<'_> {
     pub(super) fn open_copies(
-        &self,
+        &mut self,
         Peer { account, device }: Peer,
         key: MessageKey,
         payload: &Payload,
@@ -30,13 +33,8 @@ impl EntryReader<'_> {
                     && find_job(self.database, key)?.is_none()
             }
             Ok(content) => {
-                let records: Vec<SentRecord> = decode(&content).map_err(create_unreadable_error)?;
-                for record in &records {
-                    store_copied_record(self.database, record, device, self.cursor)?;
-                }
-                let incarnation = compute_incarnation(payload.sender_devices.version);
-                self.to_repairs().track_copies(records, incarnation)?;
-                false
+                let records = decode(&content).map_err(create_unreadable_error)?;
+                return Ok(self.store_copies(device, payload, records)?);
             }
             Err(_) => {
                 queue_notice(self.database, account, Notice::CopyRequest { device, key })?;
@@ -47,6 +45,45 @@ impl EntryReader<'_> {
             EntryKind::SentMessagesMissing { device, key }
         } else {
             EntryKind::Control
+        })
+    }
+
+    /// Returns the entry for those of `records` that are new to this device.
+    fn store_copies(
+        &mut self,
+        device: DeviceId,
+        payload: &Payload,
+        mut records: Vec<SentRecord>,
+    ) -> Result<EntryKind> {
+        let (database, account) = (self.database, self.recipient.account);
+        let (copied_attributes, mut messages) = (payload.decode_copied_attributes(), Vec::new());
+        for record in &mut records {
+            let attributes = copied_attributes.get(&record.id).copied().unwrap_or_default();
+            let target_id = attributes.get_target_id(record.id);
+            if record.content.is_some() && is_deleted(database, account, target_id)? {
+                record.content = None;
+            }
+            if record.content.is_some()
+                && find_key(database, record.recipient, record.id)?.is_none()
+            {
+                store_attributes(database, record.id, attributes)?;
+                self.has_expiries |= schedule_expiry(database, account, record.id, attributes)?;
+                let (id, is_edit) = (MessageId::new(account, target_id), attributes.edit.is_some());
+                messages.push(SentMessage {
+                    id,
+                    recipient: record.recipient,
+                    key: record.key,
+                    is_edit,
+                });
+            }
+            store_copied_record(database, record, device, self.cursor)?;
+        }
+        let incarnation = compute_incarnation(payload.sender_devices.version);
+        self.to_repairs().track_copies(records, incarnation)?;
+        Ok(if messages.is_empty() {
+            EntryKind::Control
+        } else {
+            EntryKind::Sent { device, messages }
         })
     }
 }

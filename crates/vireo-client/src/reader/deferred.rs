@@ -5,18 +5,20 @@
 use rusqlite::Connection;
 use vireo_protocol::{AccountId, Cursor, Timestamp};
 
+use crate::message_id::HeaderId;
+use crate::payload::Original;
 use crate::payload::notice::{Notice, PlaceholderId};
-use crate::payload::{MessageId, Original};
 use crate::profile::history::replace_entry;
 use crate::profile::outbox::{Job, RowId, queue_notice};
 use crate::profile::sql::{Encoded, Statements};
+use crate::profile::stored_entry::Stored;
 use crate::repair::Repairs;
 use crate::{Entry, EntryKind, Result};
 
 pub(super) fn defer_entry(
     database: &Connection,
     account: AccountId,
-    message_id: Option<MessageId>,
+    message_id: Option<HeaderId>,
     kind: &EntryKind,
     origin: (Cursor, Timestamp),
 ) -> Result<()> {
@@ -31,10 +33,10 @@ pub(super) fn defer_entry(
 pub(super) fn take_deferred_entry(
     database: &Connection,
     notice_id: PlaceholderId,
-) -> Result<Option<(Option<MessageId>, EntryKind)>> {
+) -> Result<Option<(Option<HeaderId>, EntryKind)>> {
     let sql = "DELETE FROM deferred_entries WHERE notice_id = ? RETURNING message_id, kind";
-    let row = database.query_rows::<(Option<_>, _)>(sql, [notice_id.0])?.pop();
-    Ok(row.map(|(message_id, Encoded(kind))| (message_id.map(MessageId), kind)))
+    let row = database.query_rows::<(Option<_>, Stored<EntryKind>)>(sql, [notice_id.0])?.pop();
+    Ok(row.map(|(message_id, Stored(kind))| (message_id.map(HeaderId), kind)))
 }
 
 /// Stores an entry at its cursor in the archive, because the home has refused its placeholder for good.
@@ -45,8 +47,8 @@ pub(crate) fn restore_deferred_entry(repairs: Repairs<'_>, notice_id: Placeholde
         return Ok(());
     };
     let Some((id, mut kind)) = take_deferred_entry(database, notice_id)? else { return Ok(()) };
-    if let (Some(id), EntryKind::Message { sender, key, .. }) = (id, &mut kind) {
-        match repairs.accept_content(*sender, Original { id, key: *key })? {
+    if let (Some(id), Some((sender, key))) = (id, kind.get_content_key()) {
+        match repairs.accept_content(sender, Original { id, key: *key })? {
             Some(shown_key) => *key = shown_key,
             None => return Ok(()),
         }

@@ -6,10 +6,15 @@ use vireo_protocol::MessageKey;
 use super::EntryReader;
 use super::deferred::defer_entry;
 use super::replay::EarlierResult;
+use crate::conversations::deletion::is_deleted;
+use crate::conversations::expiry::schedule_expiry;
+use crate::conversations::index::resolve_target;
 use crate::crypto::opener::{OpenError, create_unreadable_error};
-use crate::payload::{Header, MessageId, Original, Payload};
+use crate::message_id::HeaderId;
+use crate::payload::attributes::{Attributes, Edit};
+use crate::payload::{Header, Original, Payload};
 use crate::peer::Peer;
-use crate::{EntryKind, Result};
+use crate::{EntryKind, MessageId, Result};
 
 impl EntryReader<'_> {
     /// Inherited keys also open the resends of messages from before the link, which are history.
@@ -51,9 +56,14 @@ impl EntryReader<'_> {
                     crate::MAX_CONTENT_BYTES,
                 )
                 .map_err(create_unreadable_error)?;
-                let Peer { account: sender, device } = peer;
-                let key = header.map_or(key, |header| header.to_original(key).key);
-                let kind = EntryKind::Message { sender, device, key, content };
+                let original = header
+                    .map_or(Original { id: key.into(), key }, |header| header.to_original(key));
+                let kind = self.create_content_entry(
+                    peer,
+                    original,
+                    payload.decode_attributes(),
+                    content,
+                )?;
                 return Ok(self.accept_entry(header.map(|header| header.id), kind)?);
             }
             (Err(OpenError::Unreadable(reason)), Some(header)) => (reason, header),
@@ -89,22 +99,50 @@ impl EntryReader<'_> {
         }
     }
 
+    fn create_content_entry(
+        &mut self,
+        Peer { account: sender, device }: Peer,
+        Original { id, key }: Original,
+        attributes: Attributes,
+        content: Bytes,
+    ) -> Result<EntryKind> {
+        let database = self.database;
+        self.has_expiries |= schedule_expiry(database, sender, id, attributes)?;
+        let mut kind = match attributes.edit {
+            Some(Edit { target, revision }) => {
+                let id = MessageId::new(sender, resolve_target(database, sender, target)?);
+                EntryKind::Edited { sender, device, key, content, id, revision: revision.max(1) }
+            }
+            None => {
+                let (id, expires_at) = (MessageId::new(sender, id), attributes.get_expiry_time());
+                let is_silent = attributes.is_silent;
+                EntryKind::Message { sender, device, key, content, id, expires_at, is_silent }
+            }
+        };
+        if let Some(id) = kind.get_message_id()
+            && is_deleted(database, sender, id.header_id)?
+        {
+            kind.erase_content();
+        }
+        Ok(kind)
+    }
+
     /// Returns the entry for `kind`. A message with an `id` is shown once, however often it arrives.
     pub(super) fn accept_entry(
         &self,
-        id: Option<MessageId>,
+        id: Option<HeaderId>,
         mut kind: EntryKind,
     ) -> Result<EntryKind> {
-        let (Some(id), EntryKind::Message { sender, key, .. }) = (id, &mut kind) else {
+        let (Some(id), Some((sender, key))) = (id, kind.get_content_key()) else {
             return Ok(kind);
         };
         let repairs = self.to_repairs();
         if let Some(origin) = self.deferred_origin {
-            if !repairs.is_shown(*sender, id)? {
+            if !repairs.is_shown(sender, id)? {
                 defer_entry(self.database, self.recipient.account, Some(id), &kind, origin)?;
             }
         } else if let Some(shown_key) =
-            repairs.accept_content(*sender, Original { id, key: *key })?
+            repairs.accept_content(sender, Original { id, key: *key })?
         {
             *key = shown_key;
             return Ok(kind);

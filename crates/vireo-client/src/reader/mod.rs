@@ -2,6 +2,7 @@
 
 mod copies;
 pub(crate) mod deferred;
+mod deletions;
 mod flows;
 mod messages;
 mod notices;
@@ -17,10 +18,12 @@ use self::deferred::defer_entry;
 use self::flows::IncomingFlows;
 use self::replay::{Replay, has_reached};
 use crate::blocks::reports::record_linked_device;
+use crate::conversations::expiry::erase_expired_messages;
 use crate::crypto::opener::{OpenError, Opener, create_unreadable_error};
 use crate::device_changes::{apply_changes, is_removal_known};
+use crate::message_id::HeaderId;
 use crate::payload::notice::Notice;
-use crate::payload::{MessageId, Payload, Purpose};
+use crate::payload::{Payload, Purpose};
 use crate::peer::{Peer, Recipient};
 use crate::profile::history::load_cursor;
 use crate::profile::outbox::queue_notice;
@@ -55,11 +58,15 @@ pub(crate) struct EntryReader<'a> {
     /// The entries for this device whose message it has requested in this transaction.
     unshown_cursors: Vec<Cursor>,
     /// The messages that were shown before the restore and do not decrypt now.
-    replayed_ids: HashMap<Peer, Vec<MessageId>>,
+    replayed_ids: HashMap<Peer, Vec<HeaderId>>,
     /// The number of messages that have extended a read range.
     read_count: u64,
     /// The incarnation and the unstored last key of each range that this transaction has extended.
     range_ends: HashMap<Peer, (u64, MessageKey)>,
+    /// Whether the transaction has removed deleted plaintext.
+    has_erased: bool,
+    /// Whether it has stored a disappearing message.
+    has_expiries: bool,
 }
 
 impl<'a> EntryReader<'a> {
@@ -82,6 +89,8 @@ impl<'a> EntryReader<'a> {
             replayed_ids: HashMap::new(),
             read_count: 0,
             range_ends: HashMap::new(),
+            has_erased: false,
+            has_expiries: false,
         })
     }
 
@@ -124,7 +133,7 @@ impl<'a> EntryReader<'a> {
     }
 
     /// Opens an entry of an archive that this device had read before its profile was restored. A message
-    /// keeps its cursor and is not requested, and a notice is not answered again.
+    /// keeps its cursor and is not requested, a deletion applies again, and a notice is not answered again.
     pub fn open_forgotten_event(
         &mut self,
         event: Event,
@@ -133,8 +142,10 @@ impl<'a> EntryReader<'a> {
         (self.is_forgotten, self.deferred_origin) = (true, None);
         match &event {
             Event::Message(envelope)
-                if decode::<Payload>(&envelope.message.ciphertext)
-                    .is_ok_and(|payload| payload.purpose == Purpose::Message) =>
+                if decode::<Payload>(&envelope.message.ciphertext).is_ok_and(|payload| {
+                    payload.purpose == Purpose::Message
+                        || matches!(payload.decode_notice(), Ok(Notice::Deleted { .. }))
+                }) =>
             {
                 self.convert_event(event, signature)
             }
@@ -230,7 +241,8 @@ impl<'a> EntryReader<'a> {
         }
     }
 
-    pub fn store_changes(self) -> Result<()> {
+    /// Follows the insertion of the entries. Returns whether the transaction has removed deleted plaintext.
+    pub fn store_changes(self) -> Result<bool> {
         let repairs = self.to_repairs();
         // An archive is not acknowledged.
         if self.flows.is_some() && !self.unshown_cursors.is_empty() {
@@ -247,6 +259,9 @@ impl<'a> EntryReader<'a> {
             repairs.add_receipt_credit(self.read_count)?;
         }
         self.flows.map_or(Ok(()), IncomingFlows::store_changes)?;
-        self.opener.store_changes()
+        self.opener.store_changes()?;
+        let has_expired =
+            self.has_expiries && erase_expired_messages(self.database, self.recipient, self.now)?;
+        Ok(self.has_erased || has_expired)
     }
 }

@@ -35,6 +35,9 @@ impl EntryReader<'_> {
         if let Some(header) = payload.decode_header() {
             self.opener.record_header(peer, header, message.key);
         }
+        if let Notice::Deleted { author, target, is_for_everyone } = notice {
+            return self.apply_deletion(peer, author, target, is_for_everyone).map(|_| false);
+        }
         self.answer_notice(peer, &notice)?;
         Ok(true)
     }
@@ -59,6 +62,9 @@ impl EntryReader<'_> {
             self.answer_notice(peer, &notice)?;
         }
         match notice {
+            Notice::Deleted { author, target, is_for_everyone } => {
+                self.open_deletion(peer, author, target, is_for_everyone)
+            }
             Notice::Placeholder { id }
                 if (peer.account, peer.device)
                     == (self.recipient.account, self.recipient.device) =>

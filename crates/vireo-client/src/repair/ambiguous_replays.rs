@@ -5,7 +5,8 @@ use vireo_protocol::{AccountId, DeviceId};
 use super::Repairs;
 use super::responder::queue_failure_report;
 use crate::device_list::compute_incarnation;
-use crate::payload::{MessageId, Original};
+use crate::message_id::HeaderId;
+use crate::payload::Original;
 use crate::peer::Peer;
 use crate::profile::device_lists::load_own_device_list;
 use crate::profile::sql::{Encoded, Statements};
@@ -17,7 +18,7 @@ impl Repairs<'_> {
         self,
         reader: Peer,
         device: DeviceId,
-        ids: &[MessageId],
+        ids: &[HeaderId],
     ) -> Result<()> {
         if device == self.own.device {
             self.infer_shown_messages(reader, ids)
@@ -30,7 +31,7 @@ impl Repairs<'_> {
     ///
     /// A device requests an unreadable message before it acknowledges it. So it has shown those
     /// without a request, unless this account's timeline has lost one.
-    fn infer_shown_messages(self, reader: Peer, ids: &[MessageId]) -> Result<()> {
+    fn infer_shown_messages(self, reader: Peer, ids: &[HeaderId]) -> Result<()> {
         for &id in ids {
             let mut rows = self.database.query_rows::<(_, Encoded<Vec<DeviceId>>, bool)>(
                 "SELECT key, resent_to,
@@ -71,7 +72,7 @@ impl Repairs<'_> {
     }
 
     /// Returns whether this account has been recovered since it last resent `id` to `requester`.
-    fn may_have_lost_resend(self, requester: Peer, id: MessageId) -> Result<bool> {
+    fn may_have_lost_resend(self, requester: Peer, id: HeaderId) -> Result<bool> {
         let incarnation =
             compute_incarnation(load_own_device_list(self.database, self.own.account)?.version);
         let sql =
@@ -85,7 +86,7 @@ impl Repairs<'_> {
         self,
         device: DeviceId,
         recipient: AccountId,
-        ids: &[MessageId],
+        ids: &[HeaderId],
     ) -> Result<()> {
         if load_own_device_list(self.database, self.own.account)?.is_active(device) {
             return Ok(());

@@ -7,7 +7,7 @@ use vireo_protocol::limits::MAX_CLOCK_SKEW;
 use vireo_protocol::{AccountId, DeviceId};
 
 use super::Repairs;
-use crate::payload::MessageId;
+use crate::message_id::HeaderId;
 use crate::payload::notice::Notice;
 use crate::profile::device_lists::load_own_device_list;
 use crate::profile::outbox::queue_notice;
@@ -39,7 +39,7 @@ impl Repairs<'_> {
     pub(super) fn report_unstored_messages(
         self,
         recipient: AccountId,
-        ids: &[MessageId],
+        ids: &[HeaderId],
         is_requested: bool,
     ) -> Result<()> {
         let (database, account) = (self.database, self.own.account);
@@ -70,7 +70,7 @@ impl Repairs<'_> {
         self,
         device: DeviceId,
         recipient: AccountId,
-        ids: &[MessageId],
+        ids: &[HeaderId],
         is_requested: bool,
     ) -> Result<EntryKind> {
         for id in ids {

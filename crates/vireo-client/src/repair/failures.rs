@@ -116,6 +116,10 @@ impl Repairs<'_> {
             Job::Resend { original, .. } => {
                 return self.report_unreadable(recipient, original, reason);
             }
+            // The plaintext stays with the recipient until this arrives.
+            Job::Notice(notice @ Notice::Deleted { .. }) if is_transient => {
+                queue_notice(self.database, recipient, notice)?;
+            }
             // Only a recovery of the recipient causes this, so the repetition ends.
             Job::Notice(notice) if status == SentStatus::Unknown => {
                 queue_notice(self.database, recipient, notice)?;

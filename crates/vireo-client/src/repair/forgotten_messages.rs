@@ -10,7 +10,8 @@
 use vireo_protocol::{AccountId, Cursor, DeviceId};
 
 use super::Repairs;
-use crate::payload::{MessageId, Original};
+use crate::message_id::HeaderId;
+use crate::payload::Original;
 use crate::peer::Peer;
 use crate::profile::sent::find_key;
 use crate::profile::sql::{Encoded, Statements};
@@ -26,7 +27,7 @@ pub(crate) struct LoggedResends {
 
 impl Repairs<'_> {
     /// Returns whether the profile has no trace of the message `id`.
-    pub fn is_unknown_message(self, recipient: AccountId, id: MessageId) -> Result<bool> {
+    pub fn is_unknown_message(self, recipient: AccountId, id: HeaderId) -> Result<bool> {
         Ok(find_key(self.database, recipient, id)?.is_none() && !self.is_queued(recipient, id)?)
     }
 
@@ -59,7 +60,7 @@ impl Repairs<'_> {
     pub fn is_replayed_request(
         self,
         requester: Peer,
-        id: MessageId,
+        id: HeaderId,
         cursor: Cursor,
     ) -> Result<bool> {
         Ok(self.load_forgotten_message(requester.account, id)?.is_some_and(|resends| {
@@ -70,7 +71,7 @@ impl Repairs<'_> {
     pub(super) fn load_forgotten_message(
         self,
         recipient: AccountId,
-        id: MessageId,
+        id: HeaderId,
     ) -> Result<Option<LoggedResends>> {
         let sql = "SELECT resent_to, incarnation, position FROM sent
                    WHERE message_id = ? AND recipient = ? AND is_orphaned AND device IS NULL";

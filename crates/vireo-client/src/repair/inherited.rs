@@ -9,14 +9,14 @@ use vireo_protocol::{AccountId, MessageKey};
 use super::Repairs;
 use super::requester::PendingRepair;
 use crate::Result;
-use crate::payload::MessageId;
+use crate::message_id::HeaderId;
 use crate::peer::Peer;
 use crate::profile::sql::{Encoded, Statements};
 
 #[derive(Default, Serialize, Deserialize)]
 pub(crate) struct InheritedRepairs {
     /// The messages that the approving device has shown, by sender.
-    received: BTreeMap<AccountId, Vec<MessageId>>,
+    received: BTreeMap<AccountId, Vec<HeaderId>>,
     migrated_flows: Vec<(Peer, MessageKey)>,
     pending: Vec<PendingRepair>,
 }

@@ -7,8 +7,9 @@ use vireo_protocol::{AccountId, DeviceId, MessageKey, Timestamp};
 
 use super::Repairs;
 use super::responder::queue_failure_report;
+use crate::message_id::HeaderId;
+use crate::payload::Original;
 use crate::payload::notice::{MAX_NOTICE_IDS, Notice};
-use crate::payload::{MessageId, Original};
 use crate::peer::Peer;
 use crate::profile::addressees::Addressees;
 use crate::profile::device_lists::{load_active_devices, load_own_device_list};
@@ -49,8 +50,8 @@ impl Repairs<'_> {
     pub fn handle_offer_answer(
         self,
         Peer { account: recipient, device }: Peer,
-        shown: &[MessageId],
-        missing: &[MessageId],
+        shown: &[HeaderId],
+        missing: &[HeaderId],
     ) -> Result<()> {
         for &id in shown {
             let sql = "UPDATE sent SET is_confirmed = 1 WHERE message_id = ? AND recipient = ?";
@@ -104,7 +105,7 @@ impl Repairs<'_> {
     }
 
     /// Returns whether neither `source` nor any active device of `recipient` has the message `id`.
-    fn is_copy_lost(self, recipient: AccountId, id: MessageId, source: DeviceId) -> Result<bool> {
+    fn is_copy_lost(self, recipient: AccountId, id: HeaderId, source: DeviceId) -> Result<bool> {
         let sql = "SELECT is_orphaned, missing_devices FROM offers CROSS JOIN sent
                    USING (recipient, message_id) WHERE recipient = ? AND message_id = ?";
         let (is_orphaned, missing): (bool, Vec<u8>) =
@@ -130,12 +131,12 @@ impl Repairs<'_> {
         Ok(())
     }
 
-    pub fn delete_offer(self, recipient: AccountId, id: MessageId) -> Result<()> {
+    pub fn delete_offer(self, recipient: AccountId, id: HeaderId) -> Result<()> {
         let sql = "DELETE FROM offers WHERE recipient = ? AND message_id = ?";
         self.database.execute_cached(sql, (recipient.0, id.0)).map(drop)
     }
 
-    pub(super) fn offer_messages(self, recipient: AccountId, ids: &[MessageId]) -> Result<()> {
+    pub(super) fn offer_messages(self, recipient: AccountId, ids: &[HeaderId]) -> Result<()> {
         let messages = self.load_unconfirmed(recipient, ids)?;
         let groups = messages.chunk_by(|first, second| first.devices == second.devices);
         for group in groups.flat_map(|group| group.chunks(MAX_NOTICE_IDS)) {
@@ -168,7 +169,7 @@ impl Repairs<'_> {
     pub(super) fn load_unconfirmed(
         self,
         recipient: AccountId,
-        ids: &[MessageId],
+        ids: &[HeaderId],
     ) -> Result<Vec<Unconfirmed>> {
         let addressees = Addressees::load(self.database, recipient)?;
         let mut messages = Vec::new();
@@ -200,12 +201,12 @@ impl Repairs<'_> {
         Ok(rows.into_iter().map(|(account,)| AccountId(account)).collect())
     }
 
-    fn query_ids(self, sql: &str, parameters: impl rusqlite::Params) -> Result<Vec<MessageId>> {
+    fn query_ids(self, sql: &str, parameters: impl rusqlite::Params) -> Result<Vec<HeaderId>> {
         Ok(self
             .database
             .query_rows(sql, parameters)?
             .into_iter()
-            .map(|(id,)| MessageId(id))
+            .map(|(id,)| HeaderId(id))
             .collect())
     }
 }
@@ -240,12 +241,12 @@ impl Repairs<'_> {
     pub(super) fn queue_offer_answer(
         self,
         sender: AccountId,
-        shown: Vec<MessageId>,
-        missing: Vec<MessageId>,
+        shown: Vec<HeaderId>,
+        missing: Vec<HeaderId>,
     ) -> Result<()> {
         let id_count = shown.len() + missing.len();
         if id_count > 0 && self.has_quota(sender)? {
-            self.charge_quota(sender, id_count * size_of::<MessageId>())?;
+            self.charge_quota(sender, id_count * size_of::<HeaderId>())?;
             queue_notice(self.database, sender, Notice::OfferAnswer { shown, missing })?;
         }
         Ok(())

@@ -5,8 +5,9 @@
 use vireo_protocol::{AccountId, DeviceId};
 
 use super::Repairs;
+use crate::message_id::HeaderId;
 use crate::payload::notice::Notice;
-use crate::payload::{MessageId, Original, Payload};
+use crate::payload::{Original, Payload};
 use crate::peer::Peer;
 use crate::profile::addressees::Addressees;
 use crate::profile::device_lists::load_own_device_list;
@@ -19,7 +20,7 @@ impl Repairs<'_> {
     pub fn report_first_read(
         self,
         sender: AccountId,
-        id: MessageId,
+        id: HeaderId,
         payload: &Payload,
     ) -> Result<()> {
         let list = load_own_device_list(self.database, self.own.account)?;
@@ -55,7 +56,7 @@ impl Repairs<'_> {
 
     /// Offers to `reader` those of the messages `ids` that were sent for it, and that have no open offer
     /// because another device has shown them. Nothing is reported if it does not answer.
-    pub(super) fn offer_to_addressee(self, reader: Peer, ids: &[MessageId]) -> Result<()> {
+    pub(super) fn offer_to_addressee(self, reader: Peer, ids: &[HeaderId]) -> Result<()> {
         let (Peer { account, device }, mut originals) = (reader, Vec::new());
         if ids.is_empty() || !self.has_quota(account)? {
             return Ok(());
@@ -84,7 +85,7 @@ impl Repairs<'_> {
 
     /// Offers `id` to the devices that were listed, and omitted, when it was sealed. Their requests
     /// carry a prekey, which their home may not have yet.
-    pub fn offer_to_omitted_devices(self, reader: Peer, id: MessageId) -> Result<()> {
+    pub fn offer_to_omitted_devices(self, reader: Peer, id: HeaderId) -> Result<()> {
         let mut rows = self.database.query_rows::<(_, Encoded<Vec<DeviceId>>)>(
             "SELECT addressee_key, resent_to FROM sent CROSS JOIN sent_contents USING (id)
              WHERE message_id = ? AND recipient = ? AND device IS NULL AND addressee_key IS NOT NULL",

@@ -5,7 +5,8 @@ use vireo_protocol::{AccountId, DeviceId, DeviceList, MessageKey};
 
 use super::{RECEIPT_RETENTION, Repairs};
 use crate::Result;
-use crate::payload::{DevicePrefix, MessageId, ReadReceipt, get_device_prefix};
+use crate::message_id::HeaderId;
+use crate::payload::{DevicePrefix, ReadReceipt, get_device_prefix};
 use crate::peer::Peer;
 use crate::profile::sql::{Encoded, Statements};
 
@@ -56,7 +57,7 @@ impl Repairs<'_> {
     }
 
     /// Lists the devices of `recipient` whose receipts cover an envelope of the message `id`.
-    pub(super) fn list_readers(self, recipient: AccountId, id: MessageId) -> Result<Vec<Reader>> {
+    pub(super) fn list_readers(self, recipient: AccountId, id: HeaderId) -> Result<Vec<Reader>> {
         // A restored profile can assign a key within a read range, which the home then refuses.
         if self.is_queued(recipient, id)? {
             return Ok(Vec::new());
@@ -81,7 +82,7 @@ impl Repairs<'_> {
     }
 
     /// Records that `reader` had shown the messages `ids` before it was restored.
-    pub(super) fn handle_replayed_messages(self, reader: Peer, ids: &[MessageId]) -> Result<()> {
+    pub(super) fn handle_replayed_messages(self, reader: Peer, ids: &[HeaderId]) -> Result<()> {
         for &id in ids {
             // A device of an earlier release also names the messages that it had requested.
             if self.is_resend_due(reader, id)? {

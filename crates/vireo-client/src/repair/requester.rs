@@ -5,8 +5,9 @@ use serde::{Deserialize, Serialize};
 use vireo_protocol::{AccountId, DeviceId, MessageKey, Timestamp};
 
 use super::{MAX_ATTEMPTS, Repairs};
+use crate::message_id::HeaderId;
 use crate::payload::notice::Notice;
-use crate::payload::{MessageId, Original, RepairToken};
+use crate::payload::{Original, RepairToken};
 use crate::peer::Peer;
 use crate::profile::device_lists::{load_active_devices, load_device_list};
 use crate::profile::outbox::queue_notice;
@@ -59,12 +60,19 @@ impl Repairs<'_> {
         self.advance_offer_window(repair.sender).map(|()| Some(repair.original.key))
     }
 
+    /// Records the deleted message `id` as shown, so that it is not requested. Returns the key of its
+    /// `Unreadable` entry if its repair was pending.
+    pub fn end_deleted_repair(self, sender: AccountId, id: HeaderId) -> Result<Option<MessageKey>> {
+        let key = self.load_repair(sender, id)?.map(|repair| repair.original.key);
+        self.accept_content(sender, Original { id, key: key.unwrap_or_default() }).map(|_| key)
+    }
+
     /// Records `original` as shown if this device has shown it under one of `alias_ids`.
     pub fn accept_if_alias_is_shown(
         self,
         sender: AccountId,
         original: Original,
-        alias_ids: [MessageId; 2],
+        alias_ids: [HeaderId; 2],
     ) -> Result<()> {
         for alias_id in alias_ids {
             // A requested message has an `Unreadable` entry, which the content must follow.
@@ -109,18 +117,18 @@ impl Repairs<'_> {
         self.store_repair(PendingRepair { list_version: 0, ..repair }).map(|()| is_new)
     }
 
-    pub fn is_shown(self, sender: AccountId, id: MessageId) -> Result<bool> {
+    pub fn is_shown(self, sender: AccountId, id: HeaderId) -> Result<bool> {
         let sql = "SELECT 1 FROM received WHERE sender = ? AND message_id = ?";
         Ok(self.database.prepare_cached(sql)?.exists((sender.0, id.0))?)
     }
 
-    pub fn is_shown_or_requested(self, sender: AccountId, id: MessageId) -> Result<bool> {
+    pub fn is_shown_or_requested(self, sender: AccountId, id: HeaderId) -> Result<bool> {
         Ok(self.is_shown(sender, id)? || self.load_repair(sender, id)?.is_some())
     }
 
     /// Handles a resend for another device, which may be lost. If this device lacks the message,
     /// the sender finds out whether any has shown it.
-    pub fn report_missed_resend(self, sender: AccountId, id: MessageId) -> Result<()> {
+    pub fn report_missed_resend(self, sender: AccountId, id: HeaderId) -> Result<()> {
         if self.is_shown_or_requested(sender, id)? {
             return Ok(());
         }
@@ -139,7 +147,7 @@ impl Repairs<'_> {
         })
     }
 
-    pub fn report_replayed_messages(self, sender: Peer, ids: Vec<MessageId>) -> Result<()> {
+    pub fn report_replayed_messages(self, sender: Peer, ids: Vec<HeaderId>) -> Result<()> {
         let Peer { account, device } = sender;
         if self.has_quota(account)? {
             self.charge_quota(account, size_of_val(&ids[..]))?;
@@ -149,7 +157,7 @@ impl Repairs<'_> {
     }
 
     /// Asks again after an attempt has failed. Returns whether the repair was pending.
-    pub fn retry_repair(self, sender: AccountId, id: MessageId) -> Result<bool> {
+    pub fn retry_repair(self, sender: AccountId, id: HeaderId) -> Result<bool> {
         let Some(repair) = self.load_repair(sender, id)? else { return Ok(false) };
         // After the last attempt, the answers to earlier ones may still arrive.
         if repair.attempt_count < MAX_ATTEMPTS && !repair.is_ending {
@@ -160,7 +168,7 @@ impl Repairs<'_> {
 
     /// Answers an offer with a request, which is not a further attempt: none has failed. Returns
     /// whether the repair was pending.
-    pub(super) fn repeat_request(self, sender: AccountId, id: MessageId) -> Result<bool> {
+    pub(super) fn repeat_request(self, sender: AccountId, id: HeaderId) -> Result<bool> {
         let Some(repair) = self.load_repair(sender, id)? else { return Ok(false) };
         // One request answers the offers of all the sender's devices in this transaction.
         let is_queued = repair.requested_at == self.now && repair.list_version != 0;
@@ -175,7 +183,7 @@ impl Repairs<'_> {
     pub fn fail_repair(
         self,
         sender: AccountId,
-        id: MessageId,
+        id: HeaderId,
         reason: RepairFailure,
     ) -> Result<EntryKind> {
         let Some(repair) = self.take_repair(sender, id)? else { return Ok(EntryKind::Control) };
@@ -302,12 +310,12 @@ impl Repairs<'_> {
         Ok(())
     }
 
-    fn load_repair(self, sender: AccountId, id: MessageId) -> Result<Option<PendingRepair>> {
+    fn load_repair(self, sender: AccountId, id: HeaderId) -> Result<Option<PendingRepair>> {
         let sql = "SELECT repair FROM repairs WHERE sender = ? AND message_id = ?";
         self.database.query_value(sql, (sender.0, id.0))
     }
 
-    fn take_repair(self, sender: AccountId, id: MessageId) -> Result<Option<PendingRepair>> {
+    fn take_repair(self, sender: AccountId, id: HeaderId) -> Result<Option<PendingRepair>> {
         let repair = self.load_repair(sender, id)?;
         if repair.is_some() {
             let sql = "DELETE FROM repairs WHERE sender = ? AND message_id = ?";

@@ -6,8 +6,9 @@ use rusqlite::Connection;
 use vireo_protocol::{AccountId, MessageKey};
 
 use super::Repairs;
+use crate::message_id::HeaderId;
+use crate::payload::Original;
 use crate::payload::notice::Notice;
-use crate::payload::{MessageId, Original};
 use crate::peer::Peer;
 use crate::profile::outbox::{Job, queue_job, queue_notice};
 use crate::profile::sql::{Encoded, Statements};
@@ -22,7 +23,7 @@ impl Repairs<'_> {
         Ok(())
     }
 
-    pub(super) fn is_resend_due(self, requester: Peer, id: MessageId) -> Result<bool> {
+    pub(super) fn is_resend_due(self, requester: Peer, id: HeaderId) -> Result<bool> {
         let sql = "SELECT 1 FROM resends WHERE message_id = ? AND requester = ? AND is_due";
         Ok(self.database.prepare_cached(sql)?.exists((id.0, Encoded(requester)))?)
     }
@@ -96,7 +97,7 @@ impl Repairs<'_> {
 pub(crate) fn store_resend_key(
     database: &Connection,
     requester: Peer,
-    id: MessageId,
+    id: HeaderId,
     key: MessageKey,
     incarnation: u64,
 ) -> Result<()> {

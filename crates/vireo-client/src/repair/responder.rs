@@ -5,8 +5,9 @@ use vireo_protocol::{AccountId, DeviceId, MessageKey};
 
 use super::{MAX_ATTEMPTS, Repairs};
 use crate::copies::{queue_copies, update_status};
+use crate::message_id::HeaderId;
 use crate::payload::notice::Notice;
-use crate::payload::{MessageId, Original, RepairToken};
+use crate::payload::{Original, RepairToken};
 use crate::peer::Peer;
 use crate::profile::addressees::Addressees;
 use crate::profile::outbox::{Copies, Job, find_job, queue_notice};
@@ -46,7 +47,7 @@ impl Repairs<'_> {
     }
 
     /// Returns whether a restored outbox still holds the message, and is about to send it.
-    pub(super) fn is_queued(self, recipient: AccountId, id: MessageId) -> Result<bool> {
+    pub(super) fn is_queued(self, recipient: AccountId, id: HeaderId) -> Result<bool> {
         Ok(self.database.prepare_cached(IS_QUEUED_SQL)?.exists((recipient.0, id.0))?)
     }
 
@@ -94,7 +95,7 @@ impl Repairs<'_> {
         Ok(matches!(load_status(self.database, key)?, Some(SentStatus::Expired(_))))
     }
 
-    fn queue_refusal(self, requester: Peer, id: MessageId, reason: RepairFailure) -> Result<()> {
+    fn queue_refusal(self, requester: Peer, id: HeaderId, reason: RepairFailure) -> Result<()> {
         let Peer { account, device } = requester;
         self.charge_quota(account, 0)?;
         queue_notice(self.database, account, Notice::RepairRefused { device, id, reason })
@@ -104,7 +105,7 @@ impl Repairs<'_> {
     fn authorize_resend(
         self,
         requester: Peer,
-        id: MessageId,
+        id: HeaderId,
         token: Option<RepairToken>,
     ) -> Result<Result<(), RepairFailure>> {
         let mut resent_to = match self.check_resend(requester, id, token)? {
@@ -122,7 +123,7 @@ impl Repairs<'_> {
     pub(super) fn check_resend(
         self,
         Peer { account, device }: Peer,
-        id: MessageId,
+        id: HeaderId,
         token: Option<RepairToken>,
     ) -> Result<Result<Vec<DeviceId>, RepairFailure>> {
         let database = self.database;

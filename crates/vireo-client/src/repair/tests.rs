@@ -12,9 +12,10 @@ use vireo_protocol::{
 use super::*;
 use crate::crypto::prekeys::create_identity;
 use crate::entry::START_CURSOR;
+use crate::message_id::HeaderId;
 use crate::outbox::results::Results;
 use crate::payload::notice::Notice;
-use crate::payload::{MessageId, Original, ReadReceipt, RepairToken, get_device_prefix};
+use crate::payload::{Original, ReadReceipt, RepairToken, get_device_prefix};
 use crate::peer::Peer;
 use crate::profile::MIGRATIONS;
 use crate::profile::addressees::record_addressees;
@@ -69,7 +70,7 @@ impl Fixture {
     }
 
     fn store_message(&self, length: usize) -> Original {
-        let (id, key) = (MessageId::generate(), MessageKey::new(START_TIME, rand::random()));
+        let (id, key) = (HeaderId::generate(), MessageKey::new(START_TIME, rand::random()));
         let (recipient, content) = (self.addressee.account, Some(vec![0; length].into()));
         let record = SentRecord { id, key, recipient, status: SentStatus::Delivered, content };
         store_own_record(&self.database, &record, START_CURSOR).unwrap();
@@ -195,7 +196,7 @@ fn new_device_needs_the_token_of_the_first_envelope() {
     let original = fixture.store_message(1);
     let refusal = Err(RepairFailure::NotPermitted);
     for (id, expected) in
-        [(None, refusal), (Some(MessageId::generate()), refusal), (Some(original.id), Ok(()))]
+        [(None, refusal), (Some(HeaderId::generate()), refusal), (Some(original.id), Ok(()))]
     {
         let token = id.map(|id| RepairToken::derive(&fixture.identity.device_seed, id));
         assert_eq!(
@@ -241,7 +242,7 @@ fn recipients_beyond_their_reserve_get_100_000_envelopes_a_week() {
 fn requester_gives_up_after_8_requests_and_tells_the_sender_again_after_a_recovery() {
     let fixture = Fixture::new();
     let sender = fixture.addressee;
-    let original = Original { id: MessageId::generate(), key: MessageKey::MIN };
+    let original = Original { id: HeaderId::generate(), key: MessageKey::MIN };
     let repairs = fixture.to_repairs(Duration::ZERO);
     assert!(repairs.start_repair(sender, original, None).unwrap());
     for _ in 0..8 {
@@ -386,7 +387,7 @@ fn sender_without_a_known_device_list_is_not_gone() {
 fn offers_are_answered_once_in_a_transaction_and_use_no_attempts() {
     let fixture = Fixture::new();
     let sender = fixture.addressee;
-    let original = Original { id: MessageId::generate(), key: MessageKey::MIN };
+    let original = Original { id: HeaderId::generate(), key: MessageKey::MIN };
     let assert_one_request =
         || assert!(matches!(fixture.take_jobs()[..], [Job::Notice(Notice::RepairRequest { .. })]));
     for index in 0..2 * MAX_ATTEMPTS {
@@ -417,7 +418,7 @@ fn open_offer_is_repeated_when_the_device_list_changes() {
 fn timeline_gap_repeats_a_request_whose_attempts_are_exhausted() {
     let fixture = Fixture::new();
     let (sender, repairs) = (fixture.addressee, fixture.to_repairs(Duration::ZERO));
-    let original = Original { id: MessageId::generate(), key: MessageKey::MIN };
+    let original = Original { id: HeaderId::generate(), key: MessageKey::MIN };
     for _ in 0..MAX_ATTEMPTS {
         repairs.start_repair(sender, original, None).unwrap();
     }
@@ -476,8 +477,7 @@ fn confirmed_message_is_offered_only_to_an_addressee_that_lacks_it() {
 #[should_panic(expected = "known issue")]
 fn message_of_an_outbox_that_is_restored_after_a_year_is_shown_once() {
     let fixture = Fixture::new();
-    let original =
-        Original { id: MessageId::generate(), key: MessageKey::new(START_TIME, [0; 10]) };
+    let original = Original { id: HeaderId::generate(), key: MessageKey::new(START_TIME, [0; 10]) };
     let is_shown_after = |day_count: u64| {
         let repairs = fixture.to_repairs(Duration::from_hours(day_count * 24));
         delete_obsolete_rows(&fixture.database, repairs.now).unwrap();

@@ -32,8 +32,9 @@ impl Context {
             let Some(items) = pages.read_page(&mut cursor).await? else { break };
             self.find_replayed_requests(&items).await?;
             let (own, now) = (self.to_recipient(), self.session.wait_for_relay_time().await?);
+            let scan = move |database: &_| scan_items(database, own, items, now);
             has_requests |=
-                self.profile.write(move |database| scan_items(database, own, items, now)).await?;
+                self.profile.write_with_deferred_erasure(scan, |result| result.1).await?.0;
         }
         if has_requests {
             self.outbox_wakeup.notify_one();
@@ -43,13 +44,14 @@ impl Context {
     }
 }
 
-/// Skips the items that another process has handled.
+/// Skips the items that another process has handled. Returns whether one was a request, and whether one
+/// has removed deleted plaintext.
 fn scan_items(
     database: &Connection,
     own: Recipient,
     items: Vec<Item>,
     now: Timestamp,
-) -> Result<bool> {
+) -> Result<(bool, bool)> {
     let (mut scanned, mut has_requests) = (load_scan_start(database)?, false);
     let mut reader = EntryReader::new(database, own)?;
     for item in verify_signatures(own.federation, items) {
@@ -72,6 +74,6 @@ fn scan_items(
         }
         scanned = scanned.max(cursor);
     }
-    reader.store_changes()?;
-    Scanned(scanned).store(database).map(|()| has_requests)
+    let has_erased = reader.store_changes()?;
+    Scanned(scanned).store(database).map(|()| (has_requests, has_erased))
 }

@@ -14,7 +14,8 @@ use vireo_reliability::PendingRequests;
 use super::SessionOptions;
 use super::fair_queue::{Class, FairQueue};
 use super::upload_window::{MAX_WINDOW_BYTES, Transmission, UploadWindow};
-use crate::{Error, Result, Saved};
+use crate::draft::Saved;
+use crate::{Error, Result};
 
 /// A message for [`DeviceSession::submit_batch`](super::DeviceSession::submit_batch).
 #[derive(Clone, Debug)]

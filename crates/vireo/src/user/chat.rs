@@ -10,7 +10,7 @@ use super::Invocation;
 use super::contact::Contacts;
 use super::content::read_stdin_lines;
 use super::status::{StatusLine, describe_expiry};
-use super::timeline::{convert_to_json, describe_entry};
+use super::timeline::{convert_to_json, describe_entry, read_sent_contents};
 
 #[derive(clap::Args)]
 pub(crate) struct Arguments {
@@ -42,9 +42,14 @@ pub(super) async fn run_chat(arguments: Arguments, invocation: &Invocation) -> R
                 }
             }
             entry = timeline.next_entry() => {
-                let entry = entry?;
+                let mut entry = entry?;
                 if is_shown(&entry.kind, peer) {
-                    output.print_result(&convert_to_json(&entry), describe_entry(&contacts, &entry))?;
+                    if let EntryKind::Sent { messages, .. } = &mut entry.kind {
+                        messages.retain(|message| message.recipient == peer);
+                    }
+                    let sent = read_sent_contents(client, std::slice::from_ref(&entry)).await?;
+                    let text = describe_entry(&contacts, &sent, &entry);
+                    output.print_result(&convert_to_json(&sent, &entry), text)?;
                 }
             }
             Some(result) = unresolved.next() => result?,
@@ -91,12 +96,17 @@ async fn print_marks(
 fn is_shown(kind: &EntryKind, peer: AccountId) -> bool {
     match *kind {
         EntryKind::Message { sender: account, .. }
+        | EntryKind::Edited { sender: account, .. }
         | EntryKind::Unreadable { claimed_sender: account, .. }
         | EntryKind::Expired { recipient: account, .. }
         | EntryKind::Unknown { recipient: account, .. }
         | EntryKind::SendFailed { recipient: account, .. } => account == peer,
         EntryKind::RepairFailed { sender, recipient, .. } => sender == peer || recipient == peer,
-        EntryKind::Control => false,
+        EntryKind::Deleted { sender, is_for_everyone, .. } => sender == peer && is_for_everyone,
+        EntryKind::Sent { ref messages, .. } => {
+            messages.iter().any(|message| message.recipient == peer)
+        }
+        EntryKind::Control | EntryKind::Erased { .. } => false,
         _ => true,
     }
 }

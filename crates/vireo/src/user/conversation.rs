@@ -1,62 +1,99 @@
 //! `vireo conversation`.
 
 use anyhow::Result;
-use serde_json::json;
-use vireo_client::{ConversationMessage, MessageKey, SentStatus};
+use serde_json::{Value, json};
+use vireo_client::{Conversation, ConversationMessage, MessageKey, SentStatus};
 
 use super::Invocation;
 use super::contact::Contacts;
 use super::status::describe_expiry;
-use super::timeline::{add_content_field, describe_content, format_time};
+use super::timeline::{add_attribute_fields, add_content_field, describe_content, format_time};
+use crate::error::CodedError;
 
 #[derive(clap::Args)]
 pub(crate) struct Arguments {
-    /// Account id or contact name of the other person
-    account: String,
-    /// Maximum number of messages
-    #[arg(long, default_value_t = 50)]
-    limit: usize,
+    /// Account id or contact name of the other person; `list` or nothing lists the conversations
+    account: Option<String>,
+    /// Maximum number of messages or conversations [default: 50 messages, all conversations]
+    #[arg(long)]
+    limit: Option<usize>,
     /// Print only messages that are older than this one
     #[arg(long, value_name = "MESSAGE_KEY")]
     before: Option<MessageKey>,
     /// Print only the messages stored in the profile, without waiting for the home
     #[arg(long)]
     offline: bool,
+    /// Print each message's id, for `vireo message`
+    #[arg(long)]
+    ids: bool,
+    /// Mark the contact's messages as read on this device
+    #[arg(long)]
+    mark_read: bool,
 }
 
 pub(super) async fn print_conversation(
     arguments: Arguments,
     invocation: &Invocation,
 ) -> Result<()> {
-    let Arguments { account, mut limit, mut before, offline } = arguments;
+    let Arguments { account, limit, mut before, offline, ids, mark_read } = arguments;
     let client = invocation.open_client().await?;
     let contacts = Contacts::load(client).await?;
-    let contact = contacts.resolve_account(&account)?;
+    let contact = match account.map(|name| (contacts.resolve_account(&name), name)) {
+        // A contact may be named `list`.
+        Some((Err(_), name)) if name == "list" => None,
+        resolved => resolved.map(|(contact, _)| contact).transpose()?,
+    };
+    if contact.is_none() && (before.is_some() || mark_read) {
+        return Err(CodedError::new("usage", "--before and --mark-read need an ACCOUNT").into());
+    }
     if !offline {
         let fetch = async { tokio::try_join!(client.synchronize(), client.refresh_outcomes()) };
         invocation.wait_for("the home (try --offline)", fetch).await?;
     }
+    let Some(contact) = contact else {
+        let conversations =
+            client.list_conversations().await?.into_iter().take(limit.unwrap_or(usize::MAX));
+        return invocation.output.print_results(conversations.map(|conversation| {
+            let (mut value, text) = format_message(&contacts, &conversation.last_message, ids);
+            let Conversation { contact, unread_count, .. } = conversation;
+            value =
+                json!({ "contact": contact, "unread_count": unread_count, "last_message": value });
+            let excerpt = text.lines().next().unwrap_or_default();
+            (
+                Some(value),
+                format!("{}  {unread_count} unread  {excerpt}", contacts.format_account(contact)),
+            )
+        }));
+    };
+    if mark_read {
+        client.mark_read(contact, None).await?;
+    }
+    let mut limit = limit.unwrap_or(DEFAULT_MESSAGE_COUNT);
     loop {
         let page = client.read_conversation(contact, before, limit).await?;
         let Some(last) = page.last() else { return Ok(()) };
         (before, limit) = (Some(last.key), limit - page.len());
-        page.iter().try_for_each(|message| print_message(invocation, &contacts, message))?;
+        let lines = page.iter().map(|message| format_message(&contacts, message, ids));
+        invocation.output.print_results(lines.map(|(value, text)| (Some(value), text)))?;
     }
 }
 
-fn print_message(
-    invocation: &Invocation,
+fn format_message(
     contacts: &Contacts,
     message: &ConversationMessage,
-) -> Result<()> {
-    let ConversationMessage { sender, device, key, content, status } = message;
+    has_id: bool,
+) -> (Value, String) {
+    let ConversationMessage { id, sender, device, key, content, revision, status, .. } = message;
     let mut value = json!({
         "direction": if status.is_some() { "sent" } else { "received" },
         "sender": sender,
         "device": device,
         "message_key": key,
         "sent_at_ms": key.timestamp(),
+        "message_id": id,
+        "revision": revision,
     });
+    add_attribute_fields(&mut value, message.expires_at, message.is_silent);
     add_content_field(&mut value, content);
     if let Some(outbox_id) = message.get_outbox_id() {
         value["outbox_id"] = outbox_id.into();
@@ -82,6 +119,14 @@ fn print_message(
             author = format!("you ({name}: {cause})");
         }
     }
-    let text = format!("{}  {author}: {}", format_time(key.timestamp()), describe_content(content));
-    invocation.output.print_result(&value, text)
+    if *revision > 0 {
+        author += " (edited)";
+    }
+    let id = if has_id { format!("{id}  ") } else { String::new() };
+    (
+        value,
+        format!("{id}{}  {author}: {}", format_time(key.timestamp()), describe_content(content)),
+    )
 }
+
+const DEFAULT_MESSAGE_COUNT: usize = 50;

@@ -7,6 +7,7 @@ mod content;
 mod conversation;
 mod device;
 mod invocation;
+mod message;
 mod outbox;
 mod passphrase;
 mod send;
@@ -27,8 +28,10 @@ pub(crate) enum Command {
     Status(WithTimeout<status::Arguments>),
     /// Fetch and print received messages
     Timeline(WithTimeout<timeline::Arguments>),
-    /// Print the messages to and from one contact, newest first
+    /// List the conversations, or print the messages to and from one contact, newest first
     Conversation(WithTimeout<conversation::Arguments>),
+    /// Edit or delete a message
+    Message(WithTimeout<Group<message::Command>>),
     /// List or cancel the messages that are not saved yet
     Outbox(WithTimeout<Group<outbox::Command>>),
     /// Exchange messages with one contact interactively
@@ -62,6 +65,7 @@ pub(crate) async fn run_command(command: Command, context: &Context) -> anyhow::
         Command::Conversation(command) => {
             command.run(context, conversation::print_conversation).await
         }
+        Command::Message(command) => command.run(context, message::run_command).await,
         Command::Outbox(command) => command.run(context, outbox::run_command).await,
         Command::Chat(command) => command.run(context, chat::run_chat).await,
         Command::Contact(command) => command.run(context, contact::run_command).await,

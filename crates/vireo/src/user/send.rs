@@ -1,6 +1,7 @@
 //! `vireo send`.
 
 use std::path::PathBuf;
+use std::time::Duration;
 
 use anyhow::Result;
 use bytes::Bytes;
@@ -36,6 +37,12 @@ pub(crate) struct Arguments {
     /// Idempotency key: repeating the command with it sends nothing twice
     #[arg(long)]
     key: Option<String>,
+    /// Delete the message on every device of both accounts after this time, such as 30s or 7d
+    #[arg(long, value_name = "DURATION", value_parser = humantime::parse_duration)]
+    lifetime: Option<Duration>,
+    /// Wake no device of the recipient, and do not count as unread
+    #[arg(long)]
+    silent: bool,
     /// Wait until the message is delivered or expired, not only saved
     #[arg(long)]
     wait: bool,
@@ -89,6 +96,8 @@ async fn enqueue_contents(
             drafts.extend(recipients.iter().map(|&recipient| Draft {
                 recipient,
                 content: content.clone(),
+                lifetime: arguments.lifetime,
+                is_silent: arguments.silent,
                 idempotency_key: match &arguments.key {
                     Some(key) if arguments.lines || recipients.len() > 1 => {
                         Some(format!("{key}/{recipient}/{line_index}"))
@@ -122,7 +131,9 @@ async fn report_result(
         outcome = invocation.wait_for(goal, client.wait_for_outcome(saved.key)).await;
     }
     let status = *outcome.as_ref().unwrap_or(&saved.status);
-    StatusLine::new(saved.key, Some(recipient), status).print_status(invocation)?;
+    StatusLine::new(saved.key, Some(recipient), status)
+        .with_id(saved.id)
+        .print_status(invocation)?;
     outcome.map(drop)
 }
 

@@ -2,7 +2,7 @@
 
 use anyhow::Result;
 use serde::Serialize;
-use vireo_client::{AccountId, ExpiryReason, MessageKey, MessageStatus};
+use vireo_client::{AccountId, ExpiryReason, MessageId, MessageKey, MessageStatus};
 
 use super::Invocation;
 
@@ -27,6 +27,8 @@ pub(super) struct StatusLine {
     reason: Option<ExpiryReason>,
     #[serde(skip_serializing_if = "Option::is_none")]
     recipient: Option<AccountId>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    message_id: Option<MessageId>,
 }
 
 impl StatusLine {
@@ -42,7 +44,11 @@ impl StatusLine {
             MessageStatus::Expired(reason) => ("expired", Some(reason)),
             MessageStatus::Unknown => ("unknown", None),
         };
-        Self { message_key, status, reason, recipient }
+        Self { message_key, status, reason, recipient, message_id: None }
+    }
+
+    pub fn with_id(self, id: MessageId) -> Self {
+        Self { message_id: Some(id), ..self }
     }
 
     pub fn print_status(&self, invocation: &Invocation) -> Result<()> {

@@ -1,12 +1,14 @@
 //! `vireo timeline`.
 
+use std::collections::HashMap;
 use std::fmt;
 use std::time::{Duration, UNIX_EPOCH};
 
 use anyhow::Result;
 use base64::prelude::{BASE64_STANDARD, Engine};
+use bytes::Bytes;
 use serde_json::{Value, json};
-use vireo_client::{Client, Cursor, Entry, EntryKind, Error, Timestamp};
+use vireo_client::{Client, Cursor, Entry, EntryKind, Error, MessageId, SentMessage, Timestamp};
 
 use super::Invocation;
 use super::contact::Contacts;
@@ -51,37 +53,59 @@ pub(super) async fn print_timeline(arguments: Arguments, invocation: &Invocation
     if arguments.follow {
         let mut timeline = client.stream_timeline(after);
         loop {
-            print_entries(invocation, &contacts, &timeline.next_entries().await?)?;
+            print_entries(invocation, client, &contacts, &timeline.next_entries().await?).await?;
         }
     }
     while end.is_none() || after < end {
         let entries = client.read_history(after).await?;
         let Some(last) = entries.last() else { break };
         after = Some(last.cursor);
-        print_entries(invocation, &contacts, &entries)?;
+        print_entries(invocation, client, &contacts, &entries).await?;
     }
     Ok(())
 }
 
-fn print_entries(invocation: &Invocation, contacts: &Contacts, entries: &[Entry]) -> Result<()> {
-    let output = invocation.output;
+/// The current content of the messages in `Sent` entries, except the deleted ones.
+pub(super) type SentContents = HashMap<MessageId, Bytes>;
+
+pub(super) async fn read_sent_contents(client: &Client, entries: &[Entry]) -> Result<SentContents> {
+    let mut ids = Vec::new();
+    for entry in entries {
+        if let EntryKind::Sent { messages, .. } = &entry.kind {
+            ids.extend(messages.iter().map(|message| message.id));
+        }
+    }
+    let messages = if ids.is_empty() { Vec::new() } else { client.read_messages(ids).await? };
+    Ok(messages.into_iter().flatten().map(|message| (message.id, message.content)).collect())
+}
+
+async fn print_entries(
+    invocation: &Invocation,
+    client: &Client,
+    contacts: &Contacts,
+    entries: &[Entry],
+) -> Result<()> {
+    let (output, sent) = (invocation.output, read_sent_contents(client, entries).await?);
     output.print_results(entries.iter().map(|entry| {
-        (output.is_json().then(|| convert_to_json(entry)), format_entry(contacts, entry))
+        (
+            output.is_json().then(|| convert_to_json(&sent, entry)),
+            format_entry(contacts, &sent, entry),
+        )
     }))
 }
 
-fn format_entry(contacts: &Contacts, entry: &Entry) -> impl fmt::Display {
+fn format_entry(contacts: &Contacts, sent: &SentContents, entry: &Entry) -> impl fmt::Display {
     fmt::from_fn(|formatter| {
         let position = match entry.cursor {
             Cursor { incarnation: 1, position } => position.to_string(),
             Cursor { incarnation, position } => format!("{incarnation}:{position}"),
         };
         let time = format_time(entry.appended_at);
-        write!(formatter, "{position:>4}  {time}  {}", describe_entry(contacts, entry))
+        write!(formatter, "{position:>4}  {time}  {}", describe_entry(contacts, sent, entry))
     })
 }
 
-pub(super) fn describe_entry(contacts: &Contacts, entry: &Entry) -> String {
+pub(super) fn describe_entry(contacts: &Contacts, sent: &SentContents, entry: &Entry) -> String {
     match &entry.kind {
         EntryKind::Message { sender, content, .. } => {
             format!("{}: {}", contacts.format_account(*sender), describe_content(content))
@@ -128,14 +152,41 @@ pub(super) fn describe_entry(contacts: &Contacts, entry: &Entry) -> String {
             let keys: Vec<_> = keys.iter().map(ToString::to_string).collect();
             format!("* sent again to {device} of {recipient}: {}", keys.join(", "))
         }
+        EntryKind::Sent { messages, .. } => {
+            let lines = messages.iter().map(|SentMessage { id, recipient, is_edit, .. }| {
+                let content =
+                    sent.get(id).map_or("(deleted)".to_owned(), |bytes| describe_content(bytes));
+                let action = if *is_edit { "edited a message to" } else { "sent to" };
+                format!(
+                    "* another device {action} {}: {content}",
+                    contacts.format_account(*recipient)
+                )
+            });
+            lines.collect::<Vec<_>>().join("\n      ")
+        }
+        EntryKind::Edited { sender, content, id, .. } => {
+            format!(
+                "* {} edited {id}: {}",
+                contacts.format_account(*sender),
+                describe_content(content)
+            )
+        }
+        EntryKind::Deleted { sender, id, is_for_everyone, .. } => {
+            let scope = if *is_for_everyone { "everyone" } else { "this account" };
+            format!("* {id} from {} was deleted for {scope}", contacts.format_account(*sender))
+        }
+        EntryKind::Erased { sender, .. } => {
+            format!("* a deleted message from {}", contacts.format_account(*sender))
+        }
         EntryKind::Control => "* control message between devices".to_owned(),
     }
 }
 
-pub(super) fn convert_to_json(entry: &Entry) -> Value {
+pub(super) fn convert_to_json(sent: &SentContents, entry: &Entry) -> Value {
     let mut value = match &entry.kind {
-        EntryKind::Message { sender, device, key, content } => {
-            let mut value = json!({ "kind": "message", "sender": sender, "device": device, "message_key": key });
+        EntryKind::Message { sender, device, key, content, id, expires_at, is_silent } => {
+            let mut value = json!({ "kind": "message", "sender": sender, "device": device, "message_key": key, "message_id": id });
+            add_attribute_fields(&mut value, *expires_at, *is_silent);
             add_content_field(&mut value, content);
             value
         }
@@ -168,6 +219,26 @@ pub(super) fn convert_to_json(entry: &Entry) -> Value {
         EntryKind::Resent { recipient, device, keys } => {
             json!({ "kind": "resent", "recipient": recipient, "device": device, "message_keys": keys })
         }
+        EntryKind::Sent { device, messages } => {
+            let messages = messages.iter().map(|SentMessage { id, recipient, key, is_edit }| {
+                let mut value = json!({ "message_id": id, "recipient": recipient, "message_key": key, "is_edit": is_edit });
+                sent.get(id).into_iter().for_each(|content| add_content_field(&mut value, content));
+                value
+            });
+            json!({ "kind": "sent", "device": device, "messages": Vec::from_iter(messages) })
+        }
+        EntryKind::Edited { sender, device, key, content, id, revision } => {
+            let mut value = json!({ "kind": "edited", "sender": sender, "device": device, "message_key": key, "message_id": id, "revision": revision });
+            add_content_field(&mut value, content);
+            value
+        }
+        EntryKind::Deleted { sender, id, key, is_for_everyone } => {
+            let scope = if *is_for_everyone { "everyone" } else { "account" };
+            json!({ "kind": "deleted", "sender": sender, "message_key": key, "message_id": id, "scope": scope })
+        }
+        EntryKind::Erased { sender, key, id } => {
+            json!({ "kind": "erased", "sender": sender, "message_key": key, "message_id": id })
+        }
         EntryKind::Control => json!({ "kind": "control" }),
     };
     value["incarnation"] = entry.cursor.incarnation.into();
@@ -193,6 +264,19 @@ pub(super) fn add_content_field(value: &mut Value, content: &[u8]) {
     match str::from_utf8(content) {
         Ok(text) => value["text"] = text.into(),
         Err(_) => value["base64"] = BASE64_STANDARD.encode(content).into(),
+    }
+}
+
+pub(super) fn add_attribute_fields(
+    value: &mut Value,
+    expires_at: Option<Timestamp>,
+    is_silent: bool,
+) {
+    if let Some(time) = expires_at {
+        value["expires_at_ms"] = time.0.into();
+    }
+    if is_silent {
+        value["is_silent"] = true.into();
     }
 }
 
@@ -227,7 +311,7 @@ mod tests {
         {
             let cursor = Cursor { incarnation, position };
             let entry = Entry { cursor, appended_at: Timestamp(0), kind: EntryKind::Reset };
-            let text = describe_entry(&Contacts::default(), &entry);
+            let text = describe_entry(&Contacts::default(), &SentContents::new(), &entry);
             assert!(text.contains(expected), "{text}");
         }
     }

@@ -116,7 +116,8 @@ impl AccountTransaction<'_> {
             }
             return Ok(false);
         }
-        self.append_entry(Event::Message(envelope.clone()), is_sent_copy).map(|()| true)
+        let is_silent = is_sent_copy || envelope.message.is_silent();
+        self.append_entry(Event::Message(envelope.clone()), is_silent).map(|()| true)
     }
 
     /// Appends an `event` other than a message.
@@ -124,7 +125,7 @@ impl AccountTransaction<'_> {
         self.append_entry(event, false)
     }
 
-    fn append_entry(&mut self, event: Event, is_sent_copy: bool) -> Result {
+    fn append_entry(&mut self, event: Event, is_silent: bool) -> Result {
         self.header.last_position += 1;
         self.header.timeline_bytes += get_event_bytes(&event);
         let entry = TimelineEntry {
@@ -135,7 +136,7 @@ impl AccountTransaction<'_> {
         };
         self.transaction.insert_row(&self.storage.timeline_key(entry.position), &entry);
         self.transaction.outputs.push(Output::Appended { account: self.id(), entry });
-        if self.header.has_push_subscriptions && !is_sent_copy {
+        if self.header.has_push_subscriptions && !is_silent {
             let subscriptions = self.read_push_subscriptions()?;
             self.transaction.outputs.push(Output::Wake { account: self.id(), subscriptions });
         }

@@ -16,7 +16,7 @@ impl Fixture {
     }
 
     /// Returns the ids of the queued requests.
-    fn take_requests(&self) -> Vec<MessageId> {
+    fn take_requests(&self) -> Vec<HeaderId> {
         let get_id = |job| match job {
             Job::Notice(Notice::RepairRequest { original, .. }) => Some(original.id),
             _ => None,
@@ -29,14 +29,14 @@ impl Fixture {
 fn generate_originals(count: usize) -> Vec<Original> {
     let keys =
         (0..count as u32).map(|index| MessageKey::new(START_TIME + MILLISECOND * index, [0; 10]));
-    keys.map(|key| Original { id: MessageId::generate(), key }).collect()
+    keys.map(|key| Original { id: HeaderId::generate(), key }).collect()
 }
 
 #[test]
 fn notice_with_more_ids_than_an_offer_is_unreadable() {
     let fixture = Fixture::new();
     for (id_count, is_readable) in [(MAX_NOTICE_IDS, true), (MAX_NOTICE_IDS + 1, false)] {
-        let ids = vec![MessageId::generate(); id_count];
+        let ids = vec![HeaderId::generate(); id_count];
         for notice in [
             Notice::Offer { devices: Vec::new(), originals: generate_originals(id_count) },
             Notice::OfferAnswer { shown: ids[..1].to_vec(), missing: ids[1..].to_vec() },
@@ -61,7 +61,7 @@ fn lookup_of_an_id_does_not_scan_the_queue() {
     for original in generate_originals(1000) {
         repairs.start_repair(stranger, original, None).unwrap();
     }
-    assert_eq!(repairs.is_queued(stranger.account, MessageId::generate()), Ok(false));
+    assert_eq!(repairs.is_queued(stranger.account, HeaderId::generate()), Ok(false));
     let statement = fixture.database.prepare_cached(responder::IS_QUEUED_SQL).unwrap();
     let step_count = statement.get_status(StatementStatus::VmStep);
     assert!((1..100).contains(&step_count), "the lookup took {step_count} steps");
@@ -104,7 +104,7 @@ fn offer_of_a_device_that_is_gone_costs_one_window() {
 fn answers_to_strangers_are_bounded_in_bytes_and_stop_no_other_repair() {
     let fixture = Fixture::new();
     let (repairs, mut byte_count) = (fixture.to_repairs(Duration::ZERO), 0);
-    let ids = vec![MessageId::generate(); MAX_NOTICE_IDS];
+    let ids = vec![HeaderId::generate(); MAX_NOTICE_IDS];
     for stranger in [(); 20].map(|()| fixture.generate_stranger().account) {
         while repairs.has_quota(stranger).unwrap() {
             repairs.queue_offer_answer(stranger, Vec::new(), ids.clone()).unwrap();
@@ -143,7 +143,7 @@ fn only_its_recipient_can_report_the_key_of_a_stored_message() {
     let fixture = Fixture::new();
     let (repairs, stored) = (fixture.to_repairs(Duration::ZERO), fixture.store_message(1));
     let (forged, reason) =
-        (Original { id: MessageId::generate(), ..stored }, RepairFailure::Unanswered);
+        (Original { id: HeaderId::generate(), ..stored }, RepairFailure::Unanswered);
     for (sender, original, expected) in [
         (fixture.generate_stranger(), forged, None),
         (fixture.generate_stranger(), stored, None),
@@ -180,7 +180,7 @@ fn resend_cannot_claim_a_future_key_in_its_header_or_in_an_offer() {
         device.open_message(&stranger.seal_message(&device, "starts the session")).unwrap();
         let (sender, account) = (stranger.to_sender(), device.identity.account);
         let (id, key, listed) =
-            (MessageId::generate(), MessageKey::MAX, device.identity.to_device());
+            (HeaderId::generate(), MessageKey::MAX, device.identity.to_device());
         let mut sealer = Sealer::new(&stranger.database, &sender).unwrap();
         let originals = Vec::from_iter(is_offered.then_some(Original { id, key }));
         let offer = encode(&Notice::Offer { devices: vec![listed.id], originals });

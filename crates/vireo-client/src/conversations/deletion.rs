@@ -1,0 +1,212 @@
+//! Erases one message with its edits, wherever the profile has their plaintext.
+//!
+//! A deletion reaches other devices as a notice, which needs no working session and is repeated if it
+//! may be lost. Each device keeps the id, so the order of a message and its deletion does not matter.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use rusqlite::Connection;
+use vireo_protocol::{AccountId, Timestamp, encode};
+
+use super::index::{KnownMessage, find_message, resolve_target};
+use crate::message_id::HeaderId;
+use crate::payload::attributes::Target;
+use crate::payload::notice::Notice;
+use crate::peer::{Peer, Recipient};
+use crate::profile::attributes::list_edits;
+use crate::profile::outbox::{Job, RowId, queue_job};
+use crate::profile::sent::{SentRecord, erase_deleted_records};
+use crate::profile::sql::{Encoded, Statements};
+use crate::profile::stored_entry::Stored;
+use crate::{Entry, EntryKind, Error, MessageId, Result};
+
+/// The devices from which a message is deleted.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Scope {
+    /// This device.
+    Device,
+    /// All devices of this account. The recipient of a sent message still gets it.
+    Account,
+    /// All devices of both accounts. Only the author's account can do this.
+    Everyone,
+}
+
+/// Whether the outbox may still send the plaintext of a deleted message.
+#[derive(Clone, Copy, PartialEq)]
+pub(crate) enum Reach {
+    /// It keeps the plaintext until the message and its copies are sent.
+    OwnAccount,
+    BothAccounts,
+}
+
+/// Erases the message `id`, and returns the outbox rows of the notices for other devices.
+pub(crate) fn delete_message(
+    database: &Connection,
+    own: Recipient,
+    id: MessageId,
+    scope: Scope,
+) -> Result<Vec<RowId>> {
+    let KnownMessage { author, target, recipient } = find_message(database, own.account, id)?;
+    let (reach, mut accounts) = match (scope, recipient) {
+        (Scope::Device, _) => (Reach::OwnAccount, Vec::new()),
+        (Scope::Account, _) => (Reach::OwnAccount, vec![own.account]),
+        (Scope::Everyone, Some(recipient)) => (Reach::BothAccounts, vec![recipient, own.account]),
+        (Scope::Everyone, None) => {
+            let detail = match author == own.account {
+                true => format!("this device has never had {id}, and does not know its recipient"),
+                false => format!("only its author {author} can delete {id} for everyone"),
+            };
+            return Err(Error::InvalidArgument(detail));
+        }
+    };
+    erase_message(database, own, author, target, reach)?;
+    accounts.dedup();
+    let is_for_everyone = scope == Scope::Everyone;
+    let job = Job::Notice(Notice::Deleted { author, target, is_for_everyone });
+    accounts.into_iter().map(|account| queue_job(database, account, &job, &[])).collect()
+}
+
+/// Returns the id under which the profile had the message.
+pub(crate) fn erase_message(
+    database: &Connection,
+    own: Recipient,
+    author: AccountId,
+    target: Target,
+    reach: Reach,
+) -> Result<HeaderId> {
+    let stored_id = resolve_target(database, author, target)?;
+    for id in BTreeSet::from([target.id, stored_id]) {
+        database.execute_cached(
+            "INSERT OR IGNORE INTO deleted_messages (message_id, author, key, recipient)
+             VALUES (?1, ?2, ?3, iif(?2 = ?4, (SELECT recipient FROM sent WHERE message_id = ?1
+             UNION ALL SELECT recipient FROM outbox_queued WHERE message_id = ?1), NULL))",
+            (id.0, author.0, target.key.map(|key| key.0), own.account.0),
+        )?;
+        erase_entries(database, author, id)?;
+        if author == own.account {
+            let edit_ids = list_edits(database, id)?.into_iter().map(|(edit_id, _)| edit_id);
+            erase_sent_messages(database, author, &Vec::from_iter(edit_ids.chain([id])), reach)?;
+        }
+    }
+    Ok(stored_id)
+}
+
+pub(crate) fn is_deleted(database: &Connection, author: AccountId, id: HeaderId) -> Result<bool> {
+    let sql = "SELECT 1 FROM deleted_messages WHERE message_id = ? AND author = ?";
+    Ok(database.prepare_cached(sql)?.exists((id.0, author.0))?)
+}
+
+/// Records that the history gets an entry for the deletion of `id`. Returns `false` if it has one.
+pub(crate) fn mark_deletion_reported(
+    database: &Connection,
+    author: AccountId,
+    id: HeaderId,
+) -> Result<bool> {
+    let sql = "UPDATE deleted_messages SET is_reported = 1
+               WHERE message_id = ? AND author = ? AND NOT is_reported";
+    Ok(database.execute_cached(sql, (id.0, author.0))? > 0)
+}
+
+/// `read_through` is the time of the last entry read.
+pub(crate) fn delete_obsolete_deletions(
+    database: &Connection,
+    read_through: Timestamp,
+) -> Result<()> {
+    let sql = "UPDATE deleted_messages SET deleted_at = ? WHERE deleted_at = 0";
+    database.execute_cached(sql, [read_through.0])?;
+    let sql = "DELETE FROM deleted_messages WHERE deleted_at < ?";
+    database.execute_cached(sql, [(read_through - DELETED_ID_RETENTION).0]).map(drop)
+}
+
+/// Replaces the entries of the received message `id` and of its edits.
+fn erase_entries(database: &Connection, sender: AccountId, id: HeaderId) -> Result<()> {
+    let sql = "DELETE FROM history_senders WHERE message_id = ? AND sender = ?
+               RETURNING incarnation, position";
+    for cursor in database.query_rows::<(u64, u64)>(sql, (id.0, sender.0))? {
+        let sql = "SELECT entry FROM history WHERE incarnation = ? AND position = ?";
+        for (Stored::<Entry>(mut entry),) in database.query_rows(sql, cursor)? {
+            entry.kind.erase_content();
+            let sql = "UPDATE history SET entry = ? WHERE incarnation = ? AND position = ?";
+            database.execute_cached(sql, (Encoded(entry), cursor.0, cursor.1))?;
+        }
+    }
+    let id = MessageId::new(sender, id);
+    let sql = "SELECT id, kind FROM deferred_entries WHERE instr(kind, ?)";
+    for (row_id, Stored(mut kind)) in
+        database.query_rows::<(i64, Stored<EntryKind>)>(sql, [sender.0])?
+    {
+        if kind.get_message_id() == Some(id) {
+            kind.erase_content();
+            let sql = "UPDATE deferred_entries SET kind = ? WHERE id = ?";
+            database.execute_cached(sql, (Encoded(kind), row_id))?;
+        }
+    }
+    Ok(())
+}
+
+fn erase_sent_messages(
+    database: &Connection,
+    own: AccountId,
+    ids: &[HeaderId],
+    reach: Reach,
+) -> Result<()> {
+    for id in ids {
+        database.execute_cached("UPDATE sent SET is_deleted = 1 WHERE message_id = ?", [id.0])?;
+        if reach == Reach::BothAccounts {
+            let sql = "SELECT requester FROM resends WHERE message_id = ?";
+            if let Some(Peer { account, .. }) = database.query_value(sql, [id.0])? {
+                erase_queued_jobs(database, account, ids)?;
+            }
+            // A confirmed message is not offered after a recovery of its recipient.
+            for sql in [
+                "UPDATE sent SET is_confirmed = 1 WHERE message_id = ?",
+                "DELETE FROM sent_contents WHERE id = (SELECT id FROM sent WHERE message_id = ?)",
+                "DELETE FROM resends WHERE message_id = ? AND is_due",
+            ] {
+                database.execute_cached(sql, [id.0])?;
+            }
+            let sql = "SELECT id FROM outbox_queued WHERE message_id = ?";
+            for (row_id,) in database.query_rows(sql, [id.0])? {
+                cancel_row(database, row_id)?;
+            }
+        }
+    }
+    if reach == Reach::BothAccounts {
+        erase_queued_jobs(database, own, ids)?;
+    }
+    erase_deleted_records(database).map(drop)
+}
+
+/// Removes the messages `ids` from the queued resends and copies for `account`.
+fn erase_queued_jobs(database: &Connection, account: AccountId, ids: &[HeaderId]) -> Result<()> {
+    let sql = "SELECT id, job FROM outbox_queued CROSS JOIN outbox USING (id)
+               WHERE recipient = ? AND job IS NOT NULL AND length(content) > 0";
+    for (row_id, Encoded(job)) in database.query_rows::<(RowId, _)>(sql, [account.0])? {
+        match job {
+            Job::Resend { original, .. } if ids.contains(&original.id) => {
+                cancel_row(database, row_id)?
+            }
+            Job::Copies(_) => {
+                let sql = "SELECT content FROM outbox_queued WHERE id = ?";
+                let mut records: Vec<SentRecord> =
+                    database.query_value(sql, [row_id])?.unwrap_or_default();
+                if records.extract_if(.., |record| ids.contains(&record.id)).count() > 0 {
+                    let sql = "UPDATE outbox_queued SET content = ? WHERE id = ?";
+                    database.execute_cached(sql, (encode(&records), row_id))?;
+                }
+            }
+            _ => {}
+        }
+    }
+    Ok(())
+}
+
+/// Keeps the row's idempotency key, so that a repeated call does not send the message after all.
+fn cancel_row(database: &Connection, row_id: RowId) -> Result<()> {
+    database.execute_cached("DELETE FROM outbox_queued WHERE id = ?", [row_id])?;
+    database.execute_cached("UPDATE outbox SET finished_at = 0 WHERE id = ?", [row_id]).map(drop)
+}
+
+/// As long as the id of a shown message is kept.
+const DELETED_ID_RETENTION: Duration = Duration::from_hours(365 * 24);

@@ -1,0 +1,249 @@
+//! Edits, deletions and expiry on in-memory profiles, in orders and from senders that a test of real
+//! processes cannot produce.
+
+use std::time::Duration;
+
+use vireo_protocol::{Blob, Cursor, Event, Message, Timestamp, encode};
+
+use super::deletion::{Reach, Scope, delete_message, erase_message};
+use super::expiry::erase_expired_messages;
+use super::index::index_history;
+use super::reading::Page;
+use crate::copies::queue_copies;
+use crate::crypto::prekeys::create_prekey_upload;
+use crate::crypto::sealer::{Label, Sealer};
+use crate::entry::START_CURSOR;
+use crate::message_id::HeaderId;
+use crate::payload::attributes::{Attributes, Edit, Expiry, Target};
+use crate::payload::notice::Notice;
+use crate::payload::{Extension, Original, Purpose};
+use crate::profile::history::{insert_entry, load_cursor, store_cursor};
+use crate::profile::outbox::{Copies, Job, queue_job};
+use crate::profile::sent::{SentRecord, store_own_record};
+use crate::profile::sql::{Encoded, Statements};
+use crate::reader::EntryReader;
+use crate::test_device::{FEDERATION, TestDevice};
+use crate::{Entry, EntryKind, MessageId, MessageKey, SentStatus};
+
+const ID: HeaderId = HeaderId([1; 16]);
+const TARGET: Target = Target { id: ID, key: None };
+
+impl TestDevice {
+    fn seal_labeled(
+        &self,
+        recipient: &Self,
+        label: Label,
+        attributes: Attributes,
+        content: &[u8],
+    ) -> Message {
+        let (account, device) = (recipient.identity.account, recipient.identity.to_device());
+        let upload = create_prekey_upload(
+            &recipient.database,
+            FEDERATION,
+            &recipient.identity.to_device_key(),
+            0,
+        );
+        let sender = self.to_sender();
+        let mut sealer = Sealer::new(&self.database, &sender).unwrap();
+        if !sealer.select_sessions(account, &[device]).unwrap().is_empty() {
+            sealer.start_session(account, device, &[upload.unwrap().prekeys[0].record]).unwrap();
+        }
+        sealer.add_extension(Extension::Attributes(attributes));
+        sealer.encrypt_row(1, account, &[device], label, content).unwrap();
+        sealer.store_changes().unwrap();
+        self.take_sealed_messages().remove(0)
+    }
+
+    fn send_text(
+        &self,
+        recipient: &Self,
+        id: HeaderId,
+        attributes: Attributes,
+        text: &str,
+    ) -> EntryKind {
+        let label = Label { id, ..Purpose::Message.into() };
+        recipient.store_message(&self.seal_labeled(recipient, label, attributes, text.as_bytes()))
+    }
+
+    fn send_edit(&self, recipient: &Self, target: Target, revision: u32, text: &str) -> EntryKind {
+        let attributes =
+            Attributes { is_silent: true, expiry: None, edit: Some(Edit { target, revision }) };
+        self.send_text(recipient, HeaderId::generate(), attributes, text)
+    }
+
+    fn send_deletion(
+        &self,
+        recipient: &Self,
+        author: &Self,
+        target: Target,
+        is_for_everyone: bool,
+    ) -> EntryKind {
+        let notice = Notice::Deleted { author: author.identity.account, target, is_for_everyone };
+        let label = Purpose::Notice.into();
+        recipient.store_message(&self.seal_labeled(
+            recipient,
+            label,
+            Attributes::default(),
+            &encode(&notice),
+        ))
+    }
+
+    fn advance_cursor(&self) -> Cursor {
+        let previous = load_cursor(&self.database).unwrap();
+        let cursor = Cursor { position: previous.position + 1, ..previous };
+        store_cursor(&self.database, cursor).map(|()| cursor).unwrap()
+    }
+
+    fn store_message(&self, message: &Message) -> EntryKind {
+        let mut reader = EntryReader::new(&self.database, self.to_recipient()).unwrap();
+        let key = self.identity.to_device_key();
+        let envelope =
+            vireo_protocol::Envelope::sign_batch(std::slice::from_ref(message), FEDERATION, &key)
+                .remove(0);
+        let kind = reader.open_event(Event::Message(envelope), Ok(())).unwrap();
+        let entry = Entry { cursor: self.advance_cursor(), appended_at: Timestamp(1), kind };
+        insert_entry(&self.database, &entry).unwrap();
+        reader.store_changes().unwrap();
+        entry.kind
+    }
+
+    fn list_texts(&self, contact: &Self) -> Vec<String> {
+        index_history(&self.database).unwrap();
+        let page = Page::new(&self.database, self.to_recipient(), contact.identity.account, 10);
+        let messages = page.load_messages(None).unwrap().into_iter();
+        messages.map(|message| String::from_utf8(message.content.into()).unwrap()).collect()
+    }
+
+    fn has_plaintext(&self) -> bool {
+        let sql = "SELECT 1 FROM (SELECT entry AS bytes FROM history UNION ALL SELECT kind FROM deferred_entries
+                   UNION ALL SELECT content FROM sent_contents UNION ALL SELECT content FROM outbox_queued)
+                   WHERE instr(bytes, CAST('secret' AS BLOB))";
+        self.database.prepare(sql).unwrap().exists([]).unwrap()
+    }
+}
+
+#[test]
+fn only_the_author_edits_or_deletes_a_message() {
+    let [alice, bob, mallory] = [(); 3].map(|()| TestDevice::generate());
+    let EntryKind::Message { id, key, .. } =
+        alice.send_text(&bob, ID, Attributes::default(), "text")
+    else {
+        panic!()
+    };
+    let target = Target { id: ID, key: Some(key) };
+    for (author, is_for_everyone) in [(&alice, true), (&alice, false), (&mallory, false)] {
+        let kind = mallory.send_deletion(&bob, author, target, is_for_everyone);
+        assert!(
+            matches!(&kind, EntryKind::Unreadable { reason, .. } if reason.contains("deletion")),
+            "{kind:?}"
+        );
+    }
+    let expiring = Attributes { expiry: Some(Expiry::At(Timestamp(0))), ..Attributes::default() };
+    for kind in [
+        mallory.send_edit(&bob, target, 1, "forged"),
+        mallory.send_text(&bob, ID, expiring, "same header id"),
+        mallory.send_deletion(&bob, &mallory, target, true),
+    ] {
+        assert!(kind.get_message_id().is_some_and(|other| other != id), "{kind:?}");
+    }
+    assert_eq!(bob.list_texts(&alice), ["text"]);
+    let error = delete_message(&bob.database, bob.to_recipient(), id, Scope::Everyone).unwrap_err();
+    assert!(error.to_string().contains("only its author"), "{error}");
+}
+
+#[test]
+fn every_order_of_a_message_and_its_edits_and_deletion_has_the_same_result() {
+    for order in 0..5 * 4 * 3 * 2 {
+        let (alice, bob) = (TestDevice::generate(), TestDevice::generate());
+        let (mut steps, mut rest, mut has_deleted) = (vec![0, 1, 2, 3, 4], order, false);
+        while !steps.is_empty() {
+            let step = steps.remove(rest % steps.len());
+            rest /= steps.len() + 1;
+            if step == 4 && steps.is_empty() {
+                assert_eq!(bob.list_texts(&alice), ["secret c"], "order {order}");
+            }
+            match step {
+                0 => alice.send_text(&bob, ID, Attributes::default(), "secret"),
+                1 => alice.send_edit(&bob, TARGET, 1, "secret z"),
+                2 => alice.send_edit(&bob, TARGET, 2, "secret b"),
+                3 => alice.send_edit(&bob, TARGET, 2, "secret c"),
+                _ => alice.send_deletion(&bob, &alice, TARGET, true),
+            };
+            has_deleted |= step == 4;
+            assert_eq!(bob.has_plaintext(), !has_deleted, "order {order}, step {step}");
+        }
+        assert_eq!(alice.send_deletion(&bob, &alice, TARGET, true), EntryKind::Control);
+    }
+}
+
+#[test]
+fn message_that_format_6_has_stored_without_its_id_is_edited_and_deleted_by_its_key() {
+    let (alice, bob) = (TestDevice::generate(), TestDevice::generate());
+    let (sender, key) = (alice.identity.account, MessageKey::new(Timestamp(5), [5; 10]));
+    let cursor = bob.advance_cursor();
+    let entry = (
+        cursor,
+        Timestamp(5),
+        0_u8,
+        sender,
+        alice.identity.to_device().id,
+        key,
+        Blob::from("secret"),
+    );
+    bob.database.execute_cached("INSERT INTO history VALUES (1, 1, ?)", [Encoded(entry)]).unwrap();
+    let (target, expected) =
+        (Target { id: ID, key: Some(key) }, Some(MessageId::new(sender, key.into())));
+    assert_eq!(alice.send_edit(&bob, target, 1, "secret, edited").get_message_id(), expected);
+    assert_eq!(bob.list_texts(&alice), ["secret, edited"]);
+    assert_eq!(alice.send_deletion(&bob, &alice, target, true).get_message_id(), expected);
+    alice.send_edit(&bob, target, 2, "secret, late");
+    assert!(!bob.has_plaintext());
+}
+
+#[test]
+fn deadline_erases_a_message_with_its_edits_and_its_deferred_entry() {
+    let (alice, bob) = (TestDevice::generate(), TestDevice::generate());
+    let deadline = Timestamp::now();
+    let attributes = Attributes { expiry: Some(Expiry::At(deadline)), ..Attributes::default() };
+    let kind = alice.send_text(&bob, ID, attributes, "secret");
+    alice.send_edit(&bob, TARGET, 1, "secret, edited");
+    let sql = "INSERT INTO deferred_entries VALUES (1, '', NULL, ?, NULL)";
+    bob.database.execute_cached(sql, [Encoded(kind)]).unwrap();
+    for (now, expected) in [(deadline - Duration::from_millis(1), false), (deadline, true)] {
+        assert_eq!(erase_expired_messages(&bob.database, bob.to_recipient(), now), Ok(expected));
+        assert_eq!(bob.has_plaintext(), !expected);
+    }
+}
+
+#[test]
+fn deletion_for_everyone_removes_the_queued_copies_and_resends() {
+    for (reach, expected) in [(Reach::OwnAccount, true), (Reach::BothAccounts, false)] {
+        let (alice, bob) = (TestDevice::generate(), TestDevice::generate());
+        let (database, own, recipient) =
+            (&alice.database, alice.to_recipient(), bob.identity.account);
+        let (key, content) = (MessageKey::new(Timestamp(5), [5; 10]), Some("secret".into()));
+        let record = SentRecord { id: ID, key, recipient, status: SentStatus::Delivered, content };
+        store_own_record(database, &record, START_CURSOR).unwrap();
+        let copies = Copies { keys: vec![(key, true)], devices: Vec::new(), attempt_count: 1 };
+        queue_copies(database, own.account, copies).unwrap();
+        let job = Job::Resend { original: Original { id: ID, key }, device: own.device };
+        queue_job(database, recipient, &job, b"secret").unwrap();
+        let sql = "INSERT INTO resends VALUES (?, ?, ?, 0, NULL, NULL)";
+        database.execute_cached(sql, (ID.0, Encoded((recipient, own.device)), key.0)).unwrap();
+        erase_message(database, own, own.account, TARGET, reach).unwrap();
+        assert_eq!((alice.has_plaintext(), alice.list_texts(&bob).len()), (expected, 0));
+    }
+}
+
+#[test]
+fn relay_recognizes_only_a_silent_message_as_silent() {
+    let (alice, bob) = (TestDevice::generate(), TestDevice::generate());
+    for is_silent in [true, false] {
+        let attributes = Attributes { is_silent, ..Attributes::default() };
+        let message = alice.seal_labeled(&bob, Purpose::Message.into(), attributes, b"text");
+        assert_eq!(
+            (message.is_silent(), bob.open_message(&message)),
+            (is_silent, Ok("text".to_owned()))
+        );
+    }
+}
