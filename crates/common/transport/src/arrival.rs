@@ -11,6 +11,9 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::task::{Context, Poll};
 
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
+use tokio::net::TcpStream;
+
+use crate::{LINK_MONITOR, LossWatch};
 
 /// The result of a read that also ends when a part of a frame arrives.
 #[derive(Debug, PartialEq, Eq)]
@@ -50,6 +53,7 @@ pub struct MonitoredStream<S> {
     stream: S,
     monitor: ArrivalMonitor,
     replacer: Option<Replacer<S>>,
+    loss_watch: Option<LossWatch>,
 }
 
 type Replacer<S> = Box<dyn FnMut(&S) -> Option<S> + Send + Sync>;
@@ -63,7 +67,7 @@ impl<S: fmt::Debug> fmt::Debug for MonitoredStream<S> {
 impl<S> MonitoredStream<S> {
     /// Wraps `stream`.
     pub fn new(stream: S) -> Self {
-        Self { stream, monitor: ArrivalMonitor::default(), replacer: None }
+        Self { stream, monitor: ArrivalMonitor::default(), replacer: None, loss_watch: None }
     }
 
     /// Returns the stream's monitor.
@@ -92,6 +96,18 @@ impl<S> MonitoredStream<S> {
             context.waker().wake_by_ref();
         }
         &mut self.stream
+    }
+}
+
+impl MonitoredStream<TcpStream> {
+    /// Makes the retransmissions of this node-to-node connection evidence of congestion.
+    pub(crate) fn watch_retransmissions(&mut self) {
+        self.loss_watch = LINK_MONITOR.watch_socket(&self.stream);
+    }
+
+    /// Returns the watch of a node-to-node connection, for the next owner of its socket.
+    pub fn into_loss_watch(self) -> Option<LossWatch> {
+        self.loss_watch
     }
 }
 

@@ -77,8 +77,9 @@ impl Dialer {
                 .map_err(convert_error)?;
         }
         let server_name = stream.peer_addr().map_err(convert_error)?.ip().into();
-        let handshake =
-            TlsConnector::from(Arc::new(config)).connect(server_name, MonitoredStream::new(stream));
+        let mut stream = MonitoredStream::new(stream);
+        stream.watch_retransmissions();
+        let handshake = TlsConnector::from(Arc::new(config)).connect(server_name, stream);
         timeout(limit, handshake).await.map_err(create_timeout_error)?.map_err(convert_error)
     }
 

@@ -4,6 +4,7 @@
 //! ends by key. Devices use [`build_device_client_config`].
 
 mod arrival;
+mod congestion;
 mod device;
 mod dialer;
 mod frame;
@@ -14,11 +15,13 @@ mod open_files;
 mod proxy;
 mod resolver;
 mod socket;
+mod tcp_info;
 #[cfg(unix)]
 pub mod threads;
 mod verifier;
 
 pub use arrival::{Arrival, ArrivalMonitor, MonitoredStream};
+pub use congestion::{LINK_MONITOR, LinkMonitor, LossWatch};
 pub use device::{
     accepts_any_key, build_device_client_config, build_device_server_config,
     build_web_client_config,
@@ -31,4 +34,5 @@ pub use listener::{Accepted, Listener, ServerStream, get_prefix};
 pub use open_files::{get_open_file_limit, raise_open_file_limit};
 pub use proxy::{ProxyRules, Tunnel};
 pub use resolver::{NODE_RESOLVER, Resolver};
-pub use socket::bind_tcp_listener;
+pub use socket::{TrafficClass, bind_tcp_listener, set_traffic_class};
+pub use tcp_info::read_min_round_trip;

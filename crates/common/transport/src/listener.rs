@@ -185,7 +185,8 @@ async fn run_handshake(
         return Err(io::Error::other("the client abandoned the handshake"));
     }
     let answered_at = answered_at.get_or_init(Instant::now);
-    let stream = start.into_stream(config).await?;
+    let mut stream = start.into_stream(config).await?;
+    stream.get_mut().0.watch_retransmissions();
     let peer_key = get_peer_key(stream.get_ref().1)
         .ok_or_else(|| io::Error::other("the client presented no Ed25519 key"))?;
     Ok(Accepted { stream, peer_key, peer_address, round_trip: answered_at.elapsed() })

@@ -27,6 +27,29 @@ pub(crate) fn configure_stream(stream: &TcpStream) -> io::Result<()> {
     SockRef::from(stream).set_tcp_keepalive(&keepalive)
 }
 
+/// Where a connection's packets rank among the others that leave this machine.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum TrafficClass {
+    /// First, because every answer waits for them.
+    Commits,
+    /// Last.
+    Bulk,
+}
+
+/// Ranks the packets of `stream` in a queueing discipline that has bands. Commits are also
+/// retransmitted at a fixed interval at first, instead of with backoff. Only on Linux.
+pub fn set_traffic_class(stream: &TcpStream, class: TrafficClass) {
+    #[cfg(target_os = "linux")]
+    {
+        // `TC_PRIO_INTERACTIVE` and `TC_PRIO_BULK`, which need no privilege.
+        let (socket, is_commits) = (SockRef::from(stream), class == TrafficClass::Commits);
+        let _ = socket.set_priority(if is_commits { 6 } else { 2 });
+        let _ = socket.set_tcp_thin_linear_timeouts(is_commits);
+    }
+    #[cfg(not(target_os = "linux"))]
+    let _ = (stream, class);
+}
+
 /// The kernel lowers this to `net.core.somaxconn`.
 const LISTEN_BACKLOG: u32 = 8192;
 const KEEPALIVE_IDLE: Duration = Duration::from_secs(60);

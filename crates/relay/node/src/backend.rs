@@ -11,8 +11,10 @@ use vireo_protocol::{
     AccountId, AccountRequest, ApiError, DeviceId, ErrorCode, InitialSettings, KeyBundle, KeyQuery,
     MoveOrRecover, Placement, Receipt, RelayInfo, Signed, Timestamp,
 };
+use vireo_transport::LINK_MONITOR;
 
 use crate::Relay;
+use crate::congestion::spread_retries;
 use crate::event_loop::EventLoops;
 use crate::relay::create_no_lease_error;
 
@@ -124,13 +126,15 @@ impl Backend for Relay {
 impl Relay {
     /// Closes the sessions while no commit completes or the lease is invalid. Their accounts can
     /// leave without this relay's knowledge, and only a device without a login looks up its route.
+    ///
+    /// On a congested link a stall closes none, because their handshakes would prolong it.
     pub(crate) async fn close_stalled_sessions(self: Arc<Self>) {
         let mut was_stalled = false;
         loop {
             sleep(STALL_CHECK_INTERVAL).await;
             let error = match self.lease.check_committing() {
-                Ok(()) => (!self.lease.is_valid()).then(create_no_lease_error),
-                Err(_) => Some(create_stall_error()),
+                Err(_) if !LINK_MONITOR.is_congested() => Some(create_stall_error()),
+                _ => (!self.lease.is_valid()).then(create_no_lease_error),
             };
             // A process that was paused gets one interval for its next commit and renewal.
             if std::mem::replace(&mut was_stalled, error.is_some())
@@ -155,7 +159,7 @@ impl Relay {
 
 fn create_stall_error() -> ApiError {
     let detail = "the relay cannot commit, because its disk or its mirror does not answer";
-    ApiError::new(ErrorCode::Unavailable, detail)
+    spread_retries(ApiError::new(ErrorCode::Unavailable, detail))
 }
 
 const STALL_CHECK_INTERVAL: Duration = Duration::from_secs(5);

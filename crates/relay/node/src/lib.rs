@@ -8,6 +8,7 @@ pub mod api;
 mod backend;
 mod change_feed;
 mod config;
+mod congestion;
 mod descriptor;
 mod directory;
 mod directory_repair;

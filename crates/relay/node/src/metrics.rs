@@ -139,6 +139,9 @@ impl Relay {
         register_gauge("api_connection_limit", "Maximum connections to the client API", |relay| {
             crate::api::get_connection_limit(&relay.config.api) as f64
         });
+        register_gauge("link_congested", "1 if the network link has just lost packets", |_| {
+            vireo_transport::LINK_MONITOR.is_congested().into()
+        });
         register_gauge("unreachable_peers", "Peers whose last dial failed", |relay| {
             let peers = relay.get_leader().into_iter().flat_map(|leader| leader.list_peers());
             peers.filter(|peer| peer.state == LinkState::Unreachable).count() as f64

@@ -13,7 +13,7 @@ use tokio_util::task::AbortOnDropHandle;
 use vireo_metrics::Registry;
 use vireo_mirror_host::NodeNeeds;
 use vireo_protocol::{ApiError, ErrorCode, MIRROR_PROTOCOLS};
-use vireo_transport::{Identity, Listener, bind_tcp_listener};
+use vireo_transport::{Identity, LINK_MONITOR, Listener, bind_tcp_listener};
 
 use crate::link::accept_links;
 use crate::relay::{create_no_lease_error, create_not_leader_error};
@@ -25,6 +25,7 @@ pub async fn run(
     admin_routes: Router,
     shutdown: CancellationToken,
 ) -> anyhow::Result<()> {
+    let _link_monitor = AbortOnDropHandle::new(tokio::spawn(LINK_MONITOR.run()));
     let Some(result) = shutdown.run_until_cancelled(Relay::open(config)).await else {
         return Ok(());
     };

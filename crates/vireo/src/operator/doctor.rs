@@ -142,7 +142,8 @@ pub(super) async fn check_node(node: &Node, query: FlowQuery) -> Vec<Finding> {
         Some(reason) => Finding::new("process", reason)
             .with_fix(Severity::Warning, "None, if another node of this relay is serving."),
     };
-    let mut findings = vec![process, check_disk(&status), check_connections(&status)];
+    let mut findings =
+        vec![process, check_disk(&status), check_connections(&status), check_network(&status)];
     findings.push(match group {
         Some(group) => check_voters(&group),
         None => check_mirrors(status.mirror.as_ref(), &node.config.mirror),
@@ -210,6 +211,16 @@ fn check_connections(status: &NodeStatus) -> Finding {
     let severity = Severity::from_conditions(count > limit * 4 / 5, count >= limit);
     let fix = "Raise the open-file limit (LimitNOFILE in systemd) or api.max_connections.";
     Finding::new("connections", format_args!("{count} of {limit} are open")).with_fix(severity, fix)
+}
+
+fn check_network(status: &NodeStatus) -> Finding {
+    if !status.is_link_congested {
+        return Finding::new("network", "the link is not congested");
+    }
+    let fix = "Check the link's limits on bandwidth and packet rate, and other traffic on it. \
+               Meanwhile devices retry later, and copies to mirrors are slowed.";
+    Finding::new("network", "the link loses packets to most addresses")
+        .with_fix(Severity::Warning, fix)
 }
 
 async fn check_peers(node: &Node, query: FlowQuery) -> Result<Finding> {

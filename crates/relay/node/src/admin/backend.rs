@@ -70,6 +70,9 @@ pub struct NodeStatus {
     pub connection_count: u64,
     /// The number of connections at which the node stops accepting.
     pub connection_limit: u64,
+    /// Whether the machine's network link has recently lost packets to most addresses.
+    #[serde(default)]
+    pub is_link_congested: bool,
     /// The size of the tables.
     pub storage_bytes: u64,
     /// The size of the commits since the last checkpoint, which the tables lack.

@@ -27,6 +27,7 @@ impl crate::admin::Backend for Relay {
             pending_message_count: self.metrics.read_sample(&self.metrics.outbox_messages),
             connection_count: self.sessions.count_connections(),
             connection_limit: crate::api::get_connection_limit(&self.config.api) as u64,
+            is_link_congested: vireo_transport::LINK_MONITOR.is_congested(),
             storage_bytes: storage.disk_bytes,
             unflushed_bytes: storage.unflushed_bytes,
             available_bytes: storage.available_bytes,

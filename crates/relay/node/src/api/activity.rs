@@ -4,12 +4,15 @@ use std::time::Duration;
 
 use tokio::time::Instant;
 use vireo_reliability::ProgressReporter;
+use vireo_transport::LINK_MONITOR;
 
 /// The times of one connection's input and output.
 pub(crate) struct Activity {
     received_at: Instant,
     /// Set while a ping is unanswered.
     pong_deadline: Option<Instant>,
+    /// No ping or close is due before this time.
+    postponed_until: Instant,
     /// When the output so far has left the buffers on the path, at the lowest supported bandwidth.
     drained_at: Instant,
     /// The arrivals since the last complete message.
@@ -29,6 +32,7 @@ impl Activity {
         Self {
             received_at: now,
             pong_deadline: None,
+            postponed_until: now,
             drained_at: now,
             arrival_count: 0,
             reporter: ProgressReporter::default(),
@@ -58,12 +62,17 @@ impl Activity {
     }
 
     pub(crate) fn get_deadline(&self) -> Instant {
-        self.pong_deadline.unwrap_or(self.received_at + PING_DELAY)
+        self.pong_deadline.unwrap_or(self.received_at + PING_DELAY).max(self.postponed_until)
     }
 
     /// `unsent_bytes` is the output that precedes a ping and has not been recorded yet.
     pub(crate) fn poll_timeout(&mut self, now: Instant, unsent_bytes: usize) -> Option<IdleAction> {
         if now < self.get_deadline() {
+            return None;
+        }
+        // On a congested link a ping adds load, and its answer can take minutes.
+        if LINK_MONITOR.is_congested() && now < self.received_at + MAX_CONGESTED_SILENCE {
+            self.postponed_until = now + PONG_TIMEOUT.mul_f64(rand::random());
             return None;
         }
         let ping_arrival_time = self.drained_at.max(now) + MAX_TIME_PER_BYTE * unsent_bytes as u32;
@@ -77,6 +86,7 @@ impl Activity {
 /// Below the 60 s after which common reverse proxies close an idle connection.
 const PING_DELAY: Duration = Duration::from_secs(50);
 const PONG_TIMEOUT: Duration = Duration::from_secs(40);
+const MAX_CONGESTED_SILENCE: Duration = Duration::from_mins(10);
 /// 32 kbit/s, less the overhead of TLS, TCP and retransmissions.
 pub(crate) const MAX_TIME_PER_BYTE: Duration = Duration::from_micros(300);
 /// The time for 3 MB, which is more than the buffers on a slow path hold.

@@ -251,7 +251,7 @@ async fn log_in(
         let call = timeout(LOGIN_TIMEOUT, service.call_partition(caller, call::get_account()));
         let account = call.await.map_err(|_| {
             let detail = format!("the login was not committed in {LOGIN_TIMEOUT:?}");
-            ApiError::new(ErrorCode::Unavailable, detail)
+            crate::congestion::spread_retries(ApiError::new(ErrorCode::Unavailable, detail))
         })??;
         Ok((registration, AccountResponse::Account(account)))
     };

@@ -5,6 +5,7 @@ use std::net::{Shutdown, TcpStream};
 use std::os::fd::{AsFd, AsRawFd, RawFd};
 
 use bytes::{Buf, BytesMut};
+use vireo_transport::LossWatch;
 
 pub(super) const READ_BUFFER_BYTES: usize = 64 << 10;
 
@@ -62,6 +63,8 @@ impl SocketReader<'_> {
 pub(crate) struct Stream {
     socket: TcpStream,
     layer: Layer,
+    /// Present on a link to a peer.
+    pub loss_watch: Option<LossWatch>,
 }
 
 enum Layer {
@@ -86,7 +89,7 @@ impl Stream {
             }
             None => Layer::Plain { unsent: BytesMut::new() },
         };
-        Ok(Self { socket: socket.as_fd().try_clone_to_owned()?.into(), layer })
+        Ok(Self { socket: socket.as_fd().try_clone_to_owned()?.into(), layer, loss_watch: None })
     }
 
     pub fn get_socket(&self) -> RawFd {

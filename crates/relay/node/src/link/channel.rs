@@ -79,7 +79,8 @@ impl Handshake {
                 (socket, tls.into())
             }
         };
-        let stream = Stream::new(socket.get_ref(), Some(tls), &mut parts.read_buf)?;
+        let mut stream = Stream::new(socket.get_ref(), Some(tls), &mut parts.read_buf)?;
+        stream.loss_watch = socket.into_loss_watch();
         let socket = Some((stream, parts.read_buf));
         Ok(Channel { socket, round_trip: self.round_trip, protocol_version })
     }

@@ -71,7 +71,8 @@ impl SharedQueue {
         if let Err((Completion::Reply(_, reply), _)) = result {
             let detail = "the relay has more requests than it can complete";
             let error = ApiError::new(ErrorCode::Overloaded, detail);
-            reply.send(Err(error.with_retry_after_ms(rand::random_range(250..1000))));
+            let error = error.with_retry_after_ms(rand::random_range(250..1000));
+            reply.send(Err(crate::congestion::spread_retries(error)));
             return false;
         }
         if was_empty {
