@@ -281,6 +281,8 @@ async fn store_that_was_written_without_a_mirror_serves_only_once_it_has_a_copy(
 async fn checkpoints_replace_the_log_on_the_mirror_and_restore_any_older_disk() {
     let federation = TestFederation::start_with(2, |spec| {
         spec.cluster.relays[0].config_overrides = toml! { storage.memory_mib = 8 };
+        // With over twice the room that the copy needs, its log could grow longer.
+        spec.cluster.relays[1].config_overrides = toml! { mirror_host.max_disk_mib = 110 };
     })
     .await;
     find_mirror(&federation).await;
@@ -307,6 +309,7 @@ async fn checkpoints_replace_the_log_on_the_mirror_and_restore_any_older_disk() 
     })
     .await;
     assert!(fetch_status(node).await.unwrap().mirror.unwrap().checkpoint_bytes > 4 << 20);
+    assert_eq!(find_mirror(&federation).await, 1);
 
     node.kill().await.unwrap();
     copy_directory(&backup, &node.data_directory).unwrap();

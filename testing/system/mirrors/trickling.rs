@@ -1,6 +1,7 @@
 //! A mirror that shows progress but completes nothing neither stops its relay nor causes a takeover.
 
 use std::net::SocketAddr;
+use std::pin::pin;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
@@ -8,6 +9,7 @@ use std::time::Duration;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::process::Child;
+use tokio::sync::watch;
 use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
 use tokio_util::task::AbortOnDropHandle;
@@ -94,10 +96,33 @@ async fn relay_that_cannot_commit_or_start_is_not_taken_over() {
     messages.assert_complete().await;
 }
 
+#[tokio::test]
+async fn mirror_whose_connections_are_closed_or_silent_is_dialed_again_and_stays() {
+    let federation = TestFederation::start(1).await;
+    let mirror = TricklingMirror::start(&federation).await;
+    let (node, mut messages) = (federation.get_node(0), MessageLog::create(&federation).await);
+    let status =
+        wait_for_status(node, |status| is_protected_by(status, MirrorKind::Standalone)).await;
+    for interruption in [Interruption::Close, Interruption::Silence] {
+        mirror.interruptions.send_replace(interruption);
+        messages.save_messages(3, 20).await;
+        assert_eq!(wait_for_status(node, |_| true).await.switch_count, status.switch_count);
+    }
+    messages.assert_survives_erasure(&federation).await;
+}
+
+#[derive(Clone, Copy, PartialEq)]
+enum Interruption {
+    Close,
+    Silence,
+}
+
 /// The standalone mirror of relay 0, behind a proxy.
 struct TricklingMirror {
     /// While set, the mirror gets 20 bytes a second once a connection has opened a segment.
     is_trickling: Arc<AtomicBool>,
+    /// Each value applies to the connections that are open when it is sent.
+    interruptions: watch::Sender<Interruption>,
     _resources: (Child, PortReservation, AbortOnDropHandle<()>),
 }
 
@@ -108,14 +133,27 @@ impl TricklingMirror {
         let (proxy_address, mirror_address) = (listener.local_addr().unwrap(), port.address());
         let is_trickling = Arc::<AtomicBool>::default();
         let flag = is_trickling.clone();
+        let (interruptions, receiver) = watch::channel(Interruption::Close);
         let proxy = AbortOnDropHandle::new(tokio::spawn(async move {
             let mut connections = JoinSet::new();
             while let Ok((client, _)) = listener.accept().await {
-                connections.spawn(forward_connection(client, mirror_address, flag.clone()));
+                let (flag, mut receiver) = (flag.clone(), receiver.clone());
+                receiver.mark_unchanged();
+                connections.spawn(async move {
+                    let mut forward = pin!(forward_connection(client, mirror_address, flag));
+                    tokio::select! {
+                        biased;
+                        _ = receiver.changed() => {}
+                        _ = &mut forward => return,
+                    }
+                    if *receiver.borrow() == Interruption::Silence {
+                        std::future::pending().await
+                    }
+                });
             }
         }));
         let process = start_standalone_mirror(federation, &port, proxy_address).await;
-        Self { is_trickling, _resources: (process, port, proxy) }
+        Self { is_trickling, interruptions, _resources: (process, port, proxy) }
     }
 }
 

@@ -28,7 +28,7 @@ pub use former_copy::{
 pub use lost_segments::{StoredCopy, find_lost_segment};
 pub use mask_key::MaskKey;
 pub use mirror::{Mirror, OpenSegment};
-pub use refresh::{Refresh, find_expired_log};
+pub use refresh::{Refresh, RefreshBudget, find_expired_log};
 pub use register::{InvalidSegment, apply_operation};
 pub use sealed_tails::{Adoption, LocalLog, create_writer_id};
 pub use source::{RegisterOutcome, Source};

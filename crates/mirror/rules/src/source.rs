@@ -124,10 +124,15 @@ impl Source {
         self.confirmed
     }
 
+    /// Returns the sequence of the last entry.
+    pub fn last_sequence(&self) -> u64 {
+        self.confirmed_sequence + self.unconfirmed.len() as u64
+    }
+
     /// Adds an entry after which the log ends at `tail`, and returns its sequence.
     pub fn add_entry(&mut self, tail: LogPosition) -> u64 {
         self.unconfirmed.push_back(tail);
-        self.confirmed_sequence + self.unconfirmed.len() as u64
+        self.last_sequence()
     }
 
     /// Records that the local disk has synced the entries up to `sequence`.

@@ -7,12 +7,13 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep};
 use vireo_mirror_rules::{
-    Coverage, Refresh, SegmentCopy, Trim, apply_operation, find_expired_log, list_abandoned_parts,
-    list_replaced_damage,
+    Coverage, Refresh, RefreshBudget, SegmentCopy, Trim, apply_operation, find_expired_log,
+    list_abandoned_parts, list_replaced_damage,
 };
 use vireo_protocol::mirror::{
     MirrorAddress, MirrorOffer, MirrorOperation, MirrorRefusal, MirrorRegister, MirrorRequest,
 };
+use vireo_transport::LINK_MONITOR;
 
 use crate::client::{Connection, MirrorError};
 use crate::link::Link;
@@ -161,7 +162,9 @@ impl Backfill<'_> {
             self.sent_trims = trims;
             return Ok(true);
         }
-        if coverage.is_complete && self.checked_at.elapsed() >= source.options.config.check_interval
+        if coverage.is_complete
+            && self.checked_at.elapsed() >= source.options.config.check_interval
+            && !LINK_MONITOR.is_congested()
         {
             self.check_copy(connection, plan_full_reads(&coverage).unwrap_or_default()).await?;
             self.checked_at = Instant::now();
@@ -192,7 +195,12 @@ impl Backfill<'_> {
         if !has_room {
             self.refresh_schedule = RefreshSchedule::default();
         }
-        let refresh = Refresh::plan(&coverage, &copies, store_bytes, min_log_index)
+        let budget = RefreshBudget {
+            commit_bytes: statistics.commit_bytes,
+            sent_part_bytes: source.progress.lock().status.checkpoint_bytes,
+            available_bytes: offer.available_bytes,
+        };
+        let refresh = Refresh::plan(&coverage, &copies, store_bytes, min_log_index, budget)
             .filter(|_| has_room && checkpoint_index > coverage.checkpoint_index);
         let expired_log =
             find_expired_log(&coverage, &copies, database.get_expired_index()).filter(|_| has_room);
@@ -227,7 +235,9 @@ impl Backfill<'_> {
             CopyUsage::new(offer, coverage.is_complete, store_bytes, part_bytes, log_bytes)
         });
         self.link.state.lock().usage = usage;
-        if usage.is_some_and(|usage| usage.is_full()) {
+        let is_full = usage.is_some_and(|usage| usage.is_full());
+        self.source.placement.lock().record_fullness(&self.link.address, is_full, Instant::now());
+        if is_full {
             // Until a sweep, `store_bytes` includes deleted bodies.
             database.request_sweep();
         }

@@ -13,7 +13,7 @@ use vireo_protocol::mirror::{
     MirrorResponse, SegmentHandle, SegmentSummary,
 };
 use vireo_storage::StoreError;
-use vireo_transport::{Arrival, ArrivalMonitor, ClientStream, Dialer, FrameCodec};
+use vireo_transport::{Arrival, ArrivalMonitor, ClientStream, Dialer, FrameCodec, TrafficClass};
 
 use crate::MirrorSource;
 
@@ -67,6 +67,22 @@ pub(crate) struct ResponseReader {
 impl MirrorSource {
     /// Dials exactly the address of `mirror`, so that a segment names the node that stores it.
     pub(crate) async fn connect(&self, mirror: &MirrorAddress) -> Result<Connection, MirrorError> {
+        self.connect_with_class(mirror, TrafficClass::Bulk).await
+    }
+
+    /// Like [`Self::connect`], for a connection that may carry commits.
+    pub(crate) async fn connect_for_commits(
+        &self,
+        mirror: &MirrorAddress,
+    ) -> Result<Connection, MirrorError> {
+        self.connect_with_class(mirror, TrafficClass::Commits).await
+    }
+
+    async fn connect_with_class(
+        &self,
+        mirror: &MirrorAddress,
+        class: TrafficClass,
+    ) -> Result<Connection, MirrorError> {
         let mut policy = self.options.dial_policy;
         // Strangers choose the addresses of relays, and those in the register of an export.
         policy.allow_private_addresses |= mirror.kind != MirrorKind::Relay
@@ -84,6 +100,7 @@ impl MirrorSource {
         let dialer = Dialer::new(self.identity.clone(), policy);
         let result = dialer.dial_protocols(&address, &mirror.key.0, &MIRROR_PROTOCOLS.0).await;
         let stream = result.map_err(MirrorError::from_transport)?;
+        vireo_transport::set_traffic_class(stream.get_ref().0.get_ref(), class);
         let monitor = stream.get_ref().0.monitor().clone();
         let (reader, writer) = tokio::io::split(stream);
         let frames = FramedRead::new(reader, FrameCodec::new(MAX_MIRROR_FRAME_BYTES));

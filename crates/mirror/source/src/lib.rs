@@ -7,6 +7,7 @@
 mod backfill;
 mod catch_up;
 mod client;
+mod commit_times;
 mod config;
 mod download;
 mod export;
@@ -17,6 +18,7 @@ mod local;
 mod lost_copy;
 mod lost_segments;
 mod moved_mirror;
+mod pacing;
 mod pipeline;
 mod placement;
 mod quota;
@@ -48,6 +50,7 @@ use vireo_storage::{CommitQueue, Database, StoreError};
 use vireo_transport::{DialPolicy, Identity};
 
 use crate::backfill::SuspectSegments;
+use crate::commit_times::PeakLatency;
 pub use crate::config::{MirrorConfig, StandaloneMirror};
 use crate::export::ExportAccess;
 pub use crate::export::restore_export;
@@ -65,6 +68,7 @@ pub struct MirrorSource {
     writer_records: Arc<WriterRecords>,
     placement: Mutex<Placement>,
     progress: Mutex<Progress>,
+    peak_latency: Mutex<PeakLatency>,
     /// Notifies its receivers when the operator declares a loss.
     awaited_mirrors: watch::Sender<AwaitedMirrors>,
     /// Notified when a link fails or recovers.
@@ -161,6 +165,7 @@ impl MirrorSource {
             writer_records: Arc::new(WriterRecords::new(options.key.to_id())),
             placement: Mutex::new(Placement::new(&options.own_address, &options.config)),
             progress: Mutex::default(),
+            peak_latency: Mutex::default(),
             awaited_mirrors: watch::Sender::default(),
             link_changed: Notify::new(),
             takeover_epoch: watch::Sender::new(0),

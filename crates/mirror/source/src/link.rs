@@ -9,9 +9,10 @@ use tokio::sync::Notify;
 use tokio::time::{Instant, sleep, sleep_until};
 use vireo_mirror_rules::Cipher;
 use vireo_protocol::mirror::{MirrorAddress, MirrorRequest, MirrorResponse, SegmentHandle};
-use vireo_reliability::StallTimer;
+use vireo_reliability::{Backoff, StallTimer};
 
 use crate::client::{Connection, MirrorError, RequestWriter, ResponseReader};
+use crate::commit_times::SlowTime;
 use crate::pipeline::Pipeline;
 use crate::quota::CopyUsage;
 use crate::transfer::encrypt_frames;
@@ -28,23 +29,14 @@ pub(crate) struct Link {
 }
 
 impl Link {
-    /// Returns the mirror's commit latency, if it has been slow for `min_duration` or has an old
-    /// backlog.
-    pub fn get_slow_latency(
-        &self,
-        pipeline: &Pipeline,
-        min_duration: Duration,
-    ) -> Option<Duration> {
-        let backlog_age = Some(self.get_backlog_age(pipeline)).filter(|&age| age > MAX_BACKLOG_AGE);
-        let period = self.state.lock().slow_period;
-        let period = period.filter(|period| {
-            period.end - period.start >= min_duration && period.sync_count >= MIN_SLOW_SYNC_COUNT
-        });
-        backlog_age.or(period.map(|period| period.min_latency))
+    /// Returns whether the mirror has an old backlog, or an excess of `min_duration` of slow commits.
+    pub fn is_slow(&self, pipeline: &Pipeline, min_duration: Duration) -> bool {
+        self.get_backlog_age(pipeline) > MAX_BACKLOG_AGE
+            || self.state.lock().slow_time.exceeds(min_duration)
     }
 
     /// Returns for how long the mirror has had the oldest entry that it has not synced.
-    fn get_backlog_age(&self, pipeline: &Pipeline) -> Duration {
+    pub fn get_backlog_age(&self, pipeline: &Pipeline) -> Duration {
         let synced_sequence = self.state.lock().synced_sequence;
         let added_at = pipeline.get_entry_time(synced_sequence);
         added_at.map_or(Duration::ZERO, |time| time.max(self.started_at).elapsed())
@@ -64,7 +56,9 @@ pub(crate) struct LinkState {
     pub is_upload_blocked: bool,
     /// Whether only a new segment lets the mirror delete messages that are overdue for removal.
     pub has_expired_log: bool,
-    pub slow_period: Option<SlowPeriod>,
+    pub slow_time: SlowTime,
+    /// Whether the connection has just been lost, and the first new dial is still open.
+    pub is_redialing: bool,
     /// `None` while the mirror's room is unknown.
     pub usage: Option<CopyUsage>,
 }
@@ -77,15 +71,6 @@ impl LinkState {
     pub fn is_full(&self) -> bool {
         self.usage.is_some_and(|usage| usage.is_full())
     }
-}
-
-/// The latest syncs of records, while each has taken over [`SLOW_LATENCY`] plus a round trip.
-#[derive(Clone, Copy)]
-pub(crate) struct SlowPeriod {
-    start: Instant,
-    end: Instant,
-    min_latency: Duration,
-    sync_count: u32,
 }
 
 /// One connection of a link.
@@ -116,26 +101,41 @@ impl MirrorSource {
     ) {
         let (mut connection, mut failure_count) = (Ok(connection), 0);
         loop {
-            let Err(error) = match connection {
-                Ok(connection) => self.run_exchange(&pipeline, &link, connection).await,
+            let result = match connection {
+                Ok(connection) => {
+                    self.run_exchange(&pipeline, &link, connection, failure_count).await
+                }
                 Err(error) => Err(error),
             };
             failure_count = if link.state.lock().problem.is_some() { failure_count + 1 } else { 0 };
-            self.set_problem(&link, Some(error.clone()));
-            if !matches!(error, MirrorError::Unreachable(_) | MirrorError::Silent) {
+            let error = match result {
+                Ok(replacement) => {
+                    connection = Ok(replacement);
+                    continue;
+                }
+                Err(error) => error,
+            };
+            let may_recover = matches!(error, MirrorError::Unreachable(_) | MirrorError::Silent);
+            link.state.lock().is_redialing = may_recover && failure_count == 0;
+            link.state.lock().problem = Some(error);
+            self.link_changed.notify_waiters();
+            if !may_recover {
                 return;
+            } else if failure_count > 0 {
+                sleep(RETRY_BACKOFF.compute_delay(failure_count - 1)).await;
             }
-            sleep(RETRY_BACKOFF.compute_delay(failure_count)).await;
-            connection = self.connect(&link.address).await;
+            connection = self.connect_for_commits(&link.address).await;
         }
     }
 
+    /// Returns a new connection if the mirror answers there while it is silent on this one.
     async fn run_exchange(
         &self,
         pipeline: &Pipeline,
         link: &Link,
         connection: Connection,
-    ) -> Result<Infallible, MirrorError> {
+        failure_count: u32,
+    ) -> Result<Connection, MirrorError> {
         let mut timer = StallTimer::new(SUSPICION_TIMEOUT);
         let (_, round_trip) = self.placement.lock().get_measurements(&link.address);
         timer.set_round_trip(round_trip);
@@ -146,15 +146,17 @@ impl MirrorSource {
         tokio::select! {
             // After a pause of this process, an answer that has arrived precedes the timer.
             biased;
-            result = exchange.receive_answers(connection.responses) => result,
-            result = exchange.send_entries(connection.requests, sent_sequence) => result,
-            result = exchange.watch_silence() => result,
+            Err(error) = exchange.receive_answers(connection.responses) => Err(error),
+            Err(error) = exchange.send_entries(connection.requests, sent_sequence) => Err(error),
+            Err(error) = exchange.watch_silence() => Err(error),
+            replacement = exchange.redial_silent_mirror(failure_count) => Ok(replacement),
         }
     }
 
     fn set_problem(&self, link: &Link, problem: Option<MirrorError>) {
         let mut state = link.state.lock();
         if state.problem != problem {
+            state.is_redialing = false;
             state.problem = problem;
             self.link_changed.notify_waiters();
         }
@@ -243,14 +245,11 @@ impl Exchange<'_> {
         if let Some(added_at) = self.pipeline.find_record_time(state.synced_sequence, sequence) {
             let end = Instant::now();
             let latency = end - added_at.max(self.link.started_at);
-            let (start, min_latency) = state
-                .slow_period
-                .map_or((end, latency), |period| (period.start, period.min_latency.min(latency)));
-            let sync_count =
-                state.slow_period.map_or(1, |period| period.sync_count.saturating_add(1));
-            let is_slow = latency > SLOW_LATENCY + self.round_trip;
-            state.slow_period =
-                is_slow.then_some(SlowPeriod { start, end, min_latency, sync_count });
+            state.slow_time.record_sync(end, latency, latency > SLOW_LATENCY + self.round_trip);
+            self.source
+                .peak_latency
+                .lock()
+                .record_latency(end, latency.saturating_sub(self.round_trip));
         }
         state.synced_sequence = sequence;
     }
@@ -259,6 +258,29 @@ impl Exchange<'_> {
     fn check_backlog(&self) {
         let is_slow = self.link.get_backlog_age(self.pipeline) > MAX_BACKLOG_AGE;
         self.source.set_problem(self.link, is_slow.then_some(MirrorError::Slow));
+    }
+
+    /// After packet loss, TCP may wait many seconds before it retransmits, while a new connection
+    /// works at once and needs no copy. A mirror that is only busy answers the old one first.
+    async fn redial_silent_mirror(&self, mut failure_count: u32) -> Connection {
+        let get_silence_start = || self.window.lock().timer.get_silence_start();
+        let mut delay = self.round_trip + REDIAL_BACKOFF.compute_delay(failure_count);
+        loop {
+            let silence_start = get_silence_start();
+            sleep_until(silence_start.unwrap_or_else(Instant::now) + delay).await;
+            if silence_start.is_none() || get_silence_start() != silence_start {
+                delay = self.round_trip + REDIAL_BACKOFF.compute_delay(0);
+                continue;
+            }
+            if let Ok(mut connection) = self.source.connect_for_commits(&self.link.address).await
+                && connection.call(MirrorRequest::GetOffer).await.is_ok()
+                && get_silence_start() == silence_start
+            {
+                return connection;
+            }
+            sleep(RETRY_BACKOFF.compute_delay(failure_count)).await;
+            failure_count += 1;
+        }
     }
 
     /// Silence only raises a suspicion, and the connection stays open, so a mirror that was merely
@@ -285,13 +307,13 @@ impl Exchange<'_> {
 }
 
 /// After this silence, plus a round trip, the relay prepares a switch.
-const SUSPICION_TIMEOUT: Duration = Duration::from_millis(400);
+pub(crate) const SUSPICION_TIMEOUT: Duration = Duration::from_millis(400);
+/// The silence before a second connection is dialed. Each one sends the unsynced commits again.
+const REDIAL_BACKOFF: Backoff = Backoff::new(SUSPICION_TIMEOUT, RECONNECT_TIMEOUT);
 /// Beyond this age of an unsynced entry, the relay looks for a mirror that syncs sooner. A full
 /// commit queue takes 6.7 s at 10 Mbit/s.
 const MAX_BACKLOG_AGE: Duration = Duration::from_secs(8);
-/// Fewer slow syncs in a row may be those of one large message.
-const MIN_SLOW_SYNC_COUNT: u32 = 6;
-/// A mirror whose every sync takes this long uses up the latency goal of a message.
+/// A mirror whose sync takes this long uses up the latency goal of a message.
 pub(crate) const SLOW_LATENCY: Duration = Duration::from_millis(100);
 const RECONNECT_TIMEOUT: Duration = Duration::from_secs(15);
 /// An idle relay replaces a failed mirror too, so that its data is on two disks again.

@@ -28,8 +28,12 @@ struct Candidate {
     offer: Option<MirrorOffer>,
     /// Close to the minimum of the samples, so that load does not look like distance.
     round_trip: Option<Duration>,
+    /// When `round_trip` last rose.
+    raised_at: Option<Instant>,
     /// `None` until a probe has succeeded.
     is_on_own_machine: Option<bool>,
+    /// Since when the relay has deferred new messages for lack of room on this mirror.
+    full_since: Option<Instant>,
     failure_count: u32,
     next_probe_at: Option<Instant>,
     /// The level and the time of the last penalty. Unlike `failure_count`, no probe clears it.
@@ -92,10 +96,23 @@ impl Placement {
 
     pub fn record_offer(&mut self, address: &MirrorAddress, offer: MirrorOffer, sample: Duration) {
         let candidate = self.candidates.entry(address.clone()).or_default();
-        let round_trip =
-            candidate.round_trip.map_or(sample, |known| sample.min(known + known / 64));
+        let mut max_round_trip = candidate.round_trip.unwrap_or(sample);
+        // The current mirror is sampled each second, and must not drift faster than the others.
+        if sample > max_round_trip
+            && candidate.raised_at.is_none_or(|time| time.elapsed() >= PROBE_INTERVAL)
+        {
+            (max_round_trip, candidate.raised_at) =
+                (max_round_trip + max_round_trip / 16, Some(Instant::now()));
+        }
+        let round_trip = sample.min(max_round_trip);
         (candidate.offer, candidate.round_trip) = (Some(offer), Some(round_trip));
         candidate.failure_count = 0;
+    }
+
+    /// Records whether the relay defers new messages for lack of room on the mirror.
+    pub fn record_fullness(&mut self, address: &MirrorAddress, is_full: bool, now: Instant) {
+        let candidate = self.candidates.entry(address.clone()).or_default();
+        candidate.full_since = candidate.full_since.or(Some(now)).filter(|_| is_full);
     }
 
     /// Records a successful probe. If it could not compare the machines, the addresses decide.
@@ -250,7 +267,39 @@ impl Placement {
         best
     }
 
+    /// Returns why `selected` ranks above `working_mirrors`.
+    pub fn explain_selection(
+        &self,
+        working_mirrors: &[MirrorAddress],
+        selected: &[MirrorAddress],
+    ) -> &'static str {
+        let ranked = self.rank_candidates(working_mirrors);
+        let old = ranked.iter().find(|(address, rank)| !rank.is_new && !selected.contains(address));
+        let new = ranked.iter().find(|(address, rank)| rank.is_new && selected.contains(address));
+        let Some(((_, old), (_, new))) = old.zip(new) else {
+            return "there are fewer mirrors than mirror.count";
+        };
+        if old.is_nearly_full {
+            "a mirror is draining, or has too little room for the store"
+        } else if old.may_be_on_own_machine && !new.may_be_on_own_machine {
+            "a mirror is on this machine"
+        } else if old.kind != new.kind {
+            "a mirror of a preferred kind is available"
+        } else {
+            "a much nearer mirror is available"
+        }
+    }
+
+    /// The log that a new checkpoint would replace counts as room. The relay sends that checkpoint
+    /// before the room ends, and a switch would send the same and more.
     fn is_nearly_full(&self, offer: &MirrorOffer) -> bool {
+        let checkpoint_bytes = self.store_bytes + self.store_bytes / 4;
+        let log_bytes = offer.stored_bytes.saturating_sub(checkpoint_bytes);
+        let offer = &MirrorOffer {
+            stored_bytes: offer.stored_bytes - log_bytes,
+            available_bytes: offer.available_bytes.saturating_add(log_bytes),
+            ..offer.clone()
+        };
         let missing_bytes = 2 * self.store_bytes.saturating_sub(offer.stored_bytes);
         offer.available_bytes < missing_bytes.max(compute_reserve(offer) + offer.stored_bytes / 8)
     }
@@ -262,13 +311,20 @@ impl Placement {
     fn rank_candidates(&self, working_mirrors: &[MirrorAddress]) -> Vec<(&MirrorAddress, Rank)> {
         let rank_candidate = |address: &MirrorAddress, candidate: &Candidate| {
             let (is_new, offer) = (!working_mirrors.contains(address), candidate.offer.as_ref());
-            let round_trip =
-                candidate.round_trip.unwrap_or(Duration::MAX) / if is_new { 1 } else { 2 };
+            let mut round_trip = candidate.round_trip.unwrap_or(Duration::MAX);
+            if !is_new {
+                round_trip = round_trip.saturating_sub(MIN_ROUND_TRIP_GAIN).min(round_trip / 2);
+            }
             let is_refused = offer.is_some_and(|offer| self.check_offer(offer).is_err());
             Rank {
                 is_unusable: is_new
                     && (candidate.failure_count > 0 || is_refused || candidate.is_avoided()),
-                is_nearly_full: is_refused || offer.is_some_and(|offer| self.is_nearly_full(offer)),
+                is_nearly_full: is_refused
+                    || (!is_new
+                        && candidate
+                            .full_since
+                            .is_some_and(|time| time.elapsed() > MAX_FULL_DURATION))
+                    || offer.is_some_and(|offer| self.is_nearly_full(offer)),
                 may_be_on_own_machine: candidate.is_on_own_machine.unwrap_or(is_new),
                 kind: address.kind,
                 distance: (round_trip.as_micros() / NEAR_ROUND_TRIP.as_micros())
@@ -303,6 +359,10 @@ const MAX_ATTEMPT_COUNT: usize = 8;
 pub(crate) const MIN_AVAILABLE_BYTES: u64 = 1 << 20;
 /// All shorter round trips rank alike.
 const NEAR_ROUND_TRIP: Duration = Duration::from_millis(4);
+/// A smaller gain in the round trip does not pay for a copy.
+const MIN_ROUND_TRIP_GAIN: Duration = Duration::from_millis(10);
+/// A checkpoint that has made no room in this time is not awaited any longer.
+const MAX_FULL_DURATION: Duration = Duration::from_secs(5);
 const PENALTY_BACKOFF: Backoff = Backoff::new(Duration::from_millis(500), Duration::from_hours(1));
 /// A penalty loses one level in this time.
 const PENALTY_DECAY_INTERVAL: Duration = Duration::from_mins(10);
@@ -388,6 +448,34 @@ mod tests {
                 assert_eq!(placement.select_best(working_mirrors, 2), expected);
             }
         }
+    }
+
+    #[test]
+    fn mirror_that_a_long_log_fills_stays_unless_the_store_itself_outgrows_it() {
+        const GB: u64 = 1_000_000_000;
+        for (store_gb, stays) in [(5, true), (9, false)] {
+            let placement = &mut Placement::new("own:1", &MirrorConfig::default());
+            placement.store_bytes = store_gb * GB;
+            let current =
+                [add_candidate(placement, MirrorKind::Standalone, "mirror:1", 1, |offer| {
+                    (offer.stored_bytes, offer.available_bytes) = (11 * GB, 3 * GB)
+                })];
+            add_candidate(placement, MirrorKind::Relay, "peer:1", 1, |_| {});
+            assert_eq!(placement.select_best(&current, 1) == current, stays, "{store_gb} GB");
+            placement.record_fullness(&current[0], true, Instant::now() - 2 * MAX_FULL_DURATION);
+            assert_ne!(placement.select_best(&current, 1), current);
+        }
+    }
+
+    #[test]
+    fn minutes_of_load_do_not_make_the_working_mirror_distant() {
+        let placement = &mut Placement::new("own:1", &MirrorConfig::default());
+        add_candidate(placement, MirrorKind::Relay, "other:1", 3, |_| {});
+        let current = [add_candidate(placement, MirrorKind::Relay, "current:1", 5, |_| {})];
+        for _ in 0..300 {
+            add_candidate(placement, MirrorKind::Relay, "current:1", 60, |_| {});
+        }
+        assert_eq!(placement.select_best(&current, 1), current);
     }
 
     #[test]

@@ -3,37 +3,83 @@
 //! Slow commits do not show whether the mirror or this relay's own link or processor is the cause.
 //! The latter delays a candidate too, so a switch needs a candidate that is clearly faster.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use tokio::time::{Instant, sleep, timeout};
 use vireo_protocol::mirror::{
     Block, BlockHeader, MAX_BLOCK_BYTES, MirrorAddress, MirrorRequest, SegmentHandle,
 };
+use vireo_transport::LINK_MONITOR;
 
 use crate::MirrorSource;
 use crate::client::{Connection, MirrorError};
-use crate::link::SLOW_LATENCY;
+use crate::link::{Link, SLOW_LATENCY};
+use crate::pipeline::Pipeline;
 use crate::survey::OpenMirror;
 
 impl MirrorSource {
-    /// Returns whether each of `mirrors` takes `byte_count` bytes in a fraction of the current
-    /// mirror's commit latency. `get_latency` returns `None` once that mirror is no longer slow.
+    /// Returns whether each of `mirrors` wins every race against `slow_links`. One race would select
+    /// a mirror that is as slow on average, if all machines are short of CPU.
     pub(crate) async fn are_faster(
         &self,
         mirrors: &[&OpenMirror],
-        byte_count: usize,
-        get_latency: impl Fn() -> Option<Duration>,
+        slow_links: &[Arc<Link>],
+        pipeline: &Pipeline,
     ) -> bool {
-        for _ in 0..SAMPLE_COUNT {
+        for index in 0..RACE_COUNT {
             for &mirror in mirrors {
-                let Some(latency) = get_latency() else { return false };
-                if !self.check_transfer(mirror, byte_count, latency / MIN_SPEEDUP).await {
-                    return false;
+                // Only a candidate that syncs quickly gets the backlog, which tests its bandwidth.
+                let sends_backlog = index >= RACE_COUNT - BACKLOG_RACE_COUNT;
+                match self.run_race(mirror, slow_links, pipeline, sends_backlog).await {
+                    Some(true) => {}
+                    Some(false) => {
+                        // The next test asks another.
+                        self.placement.lock().add_penalty(&mirror.address, 1, Instant::now());
+                        return false;
+                    }
+                    None => return false,
                 }
             }
-            sleep(SAMPLE_INTERVAL).await;
+            sleep(RACE_INTERVAL).await;
         }
-        get_latency().is_some()
+        true
+    }
+
+    /// Waits until a commit is slow. Returns whether `mirror` then syncs in a fraction of the time that
+    /// `slow_links` need for their backlog, or `None` if there is no occasion for a fair race.
+    async fn run_race(
+        &self,
+        mirror: &OpenMirror,
+        slow_links: &[Arc<Link>],
+        pipeline: &Pipeline,
+        sends_backlog: bool,
+    ) -> Option<bool> {
+        let Ok(connection) = self.connect_for_commits(&mirror.address).await else {
+            return Some(false);
+        };
+        let wait_for_slow_commit = async {
+            while slow_links.iter().any(|link| link.get_backlog_age(pipeline) < SLOW_LATENCY / 2) {
+                sleep(POLL_INTERVAL).await;
+            }
+        };
+        timeout(SLOW_COMMIT_TIMEOUT, wait_for_slow_commit).await.ok()?;
+        (!LINK_MONITOR.is_congested()).then_some(())?;
+        let byte_count = if sends_backlog { pipeline.get_backlog_bytes() } else { 0 };
+        let sequence = pipeline.update_rules(|rules| rules.last_sequence());
+        let wait_for_links = || async {
+            while slow_links.iter().all(|link| link.state.lock().synced_sequence < sequence) {
+                sleep(POLL_INTERVAL).await;
+            }
+        };
+        let duration = tokio::select! {
+            result = timeout(RACE_TIMEOUT, time_transfer(connection, mirror.handle, byte_count)) => {
+                result.ok().and_then(Result::ok)
+            }
+            () = wait_for_links() => None,
+        };
+        let Some(duration) = duration else { return Some(false) };
+        Some(timeout(duration * (MIN_SPEEDUP - 1), wait_for_links()).await.is_err())
     }
 
     /// Returns whether none of `mirrors` that has a penalty is still slow.
@@ -49,27 +95,14 @@ impl MirrorSource {
             {
                 limit = limit.max(duration * MIN_SPEEDUP);
             }
-            if !self.check_transfer(mirror, 0, limit).await {
+            let transfer = self.measure_transfer(&mirror.address, mirror.handle, 0);
+            let result = timeout(limit + CONNECT_TIMEOUT, transfer).await;
+            if !matches!(result, Ok(Ok(duration)) if duration <= limit) {
+                self.placement.lock().add_penalty(&mirror.address, 1, Instant::now());
                 return false;
             }
         }
         true
-    }
-
-    /// Adds a penalty if the transfer takes longer than `limit`, so that the next test asks another.
-    async fn check_transfer(
-        &self,
-        mirror: &OpenMirror,
-        byte_count: usize,
-        limit: Duration,
-    ) -> bool {
-        let transfer = self.measure_transfer(&mirror.address, mirror.handle, byte_count);
-        let result = timeout(limit + CONNECT_TIMEOUT, transfer).await;
-        let is_fast = matches!(result, Ok(Ok(duration)) if duration <= limit);
-        if !is_fast {
-            self.placement.lock().add_penalty(&mirror.address, 1, Instant::now());
-        }
-        is_fast
     }
 
     /// Returns the time in which a mirror syncs the start of a part and receives `byte_count` bytes
@@ -80,30 +113,40 @@ impl MirrorSource {
         handle: SegmentHandle,
         byte_count: usize,
     ) -> Result<Duration, MirrorError> {
-        let Connection { mut requests, mut responses } = self.connect(address).await?;
-        let frame_count = byte_count.div_ceil(MAX_BLOCK_BYTES).max(1);
-        let header = BlockHeader { index: 1, number: 0, is_last: true, previous_hash: 0, hash: 0 };
-        let block = Block { header, ciphertext: vec![0; byte_count / frame_count].into() };
-        let request = MirrorRequest::WritePart { handle, blocks: vec![block] };
-        let start_time = Instant::now();
-        let send = async {
-            for _ in 0..frame_count {
-                requests.send(request.clone()).await?;
-            }
-            Ok::<_, MirrorError>(())
-        };
-        let receive = async {
-            for _ in 0..frame_count {
-                responses.receive().await?;
-            }
-            Ok(())
-        };
-        tokio::try_join!(send, receive).map(|_| start_time.elapsed())
+        time_transfer(self.connect(address).await?, handle, byte_count).await
     }
 }
 
+async fn time_transfer(
+    Connection { mut requests, mut responses }: Connection,
+    handle: SegmentHandle,
+    byte_count: usize,
+) -> Result<Duration, MirrorError> {
+    let frame_count = byte_count.div_ceil(MAX_BLOCK_BYTES).max(1);
+    let header = BlockHeader { index: 1, number: 0, is_last: true, previous_hash: 0, hash: 0 };
+    let block = Block { header, ciphertext: vec![0; byte_count / frame_count].into() };
+    let request = MirrorRequest::WritePart { handle, blocks: vec![block] };
+    let start_time = Instant::now();
+    let send = async {
+        for _ in 0..frame_count {
+            requests.send(request.clone()).await?;
+        }
+        Ok::<_, MirrorError>(())
+    };
+    let receive = async {
+        for _ in 0..frame_count {
+            responses.receive().await?;
+        }
+        Ok(())
+    };
+    tokio::try_join!(send, receive).map(|_| start_time.elapsed())
+}
+
 const MIN_SPEEDUP: u32 = 3;
-/// One fast sample may only show that a common cause has just ended.
-const SAMPLE_COUNT: usize = 2;
-const SAMPLE_INTERVAL: Duration = Duration::from_millis(250);
+const RACE_COUNT: usize = 8;
+const BACKLOG_RACE_COUNT: usize = 1;
+const RACE_INTERVAL: Duration = Duration::from_millis(100);
+const RACE_TIMEOUT: Duration = Duration::from_secs(30);
+const SLOW_COMMIT_TIMEOUT: Duration = Duration::from_secs(15);
+const POLL_INTERVAL: Duration = Duration::from_millis(10);
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(2);

@@ -13,6 +13,7 @@ use vireo_protocol::mirror::{
     MAX_MIRROR_ADDRESS_BYTES, MirrorAddress, MirrorKind, MirrorOffer, MirrorRequest,
     MirrorResponse, SegmentHandle, SegmentId, SegmentMirror,
 };
+use vireo_transport::LINK_MONITOR;
 
 use crate::client::{Connection, MirrorError};
 use crate::config::MAX_LABEL_BYTES;
@@ -45,7 +46,8 @@ impl MirrorSource {
             let has_local_mirror = links
                 .iter()
                 .any(|link| self.placement.lock().is_on_own_machine(&link.address) == Some(true));
-            let is_credit_due = credited_at.elapsed() >= PROBE_CREDIT_INTERVAL;
+            let is_credit_due =
+                credited_at.elapsed() >= PROBE_CREDIT_INTERVAL && !LINK_MONITOR.is_congested();
             if is_credit_due {
                 (credit_count, credited_at) =
                     (MAX_PROBE_COUNT.min(credit_count + 1), Instant::now());
@@ -184,7 +186,7 @@ impl MirrorSource {
         id: SegmentId,
         epoch: u64,
     ) -> Result<OpenMirror, MirrorError> {
-        let mut connection = self.connect(address).await?;
+        let mut connection = self.connect_for_commits(address).await?;
         let offer = self.fetch_offer(&mut connection, address).await?;
         let handle = SegmentHandle { id, epoch, boot_id: offer.boot_id };
         self.check_machine(&mut connection, address).await?;

@@ -5,16 +5,41 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tokio::sync::Mutex;
-use tokio::time::{Instant, sleep, sleep_until, timeout};
+use tokio::time::{Instant, sleep, timeout, timeout_at};
 use vireo_protocol::mirror::{MAX_SEGMENT_COUNT, MirrorAddress, MirrorRefusal};
 use vireo_reliability::Backoff;
+use vireo_transport::LINK_MONITOR;
 
 use crate::RETRY_BACKOFF;
 use crate::catch_up::CatchUp;
 use crate::client::MirrorError;
-use crate::link::{Link, LinkState};
+use crate::link::{Link, LinkState, SUSPICION_TIMEOUT};
 use crate::serve::{Supervisor, WriterEnd};
 use crate::survey::OpenMirror;
+
+/// The mirrors that have opened the next segment.
+struct Switch {
+    mirrors: Vec<OpenMirror>,
+    reason: SwitchReason,
+}
+
+#[derive(Debug, PartialEq, thiserror::Error)]
+enum SwitchReason {
+    #[error("commits wait for a failed mirror")]
+    Failed,
+    #[error("a mirror is slow, and another is at least three times as fast")]
+    Slow,
+    #[error("a former mirror has returned with more of the store")]
+    Returned,
+    #[error("a mirror is missing, damaged or revoked")]
+    Missing,
+    #[error("only a new segment lets a mirror delete overdue messages")]
+    ExpiredLog,
+    #[error("a mirror is draining, or is on this machine")]
+    Surplus,
+    #[error("{0}")]
+    Outranked(&'static str),
+}
 
 impl Supervisor<'_> {
     pub async fn replace_mirrors(&mut self) -> Result<Infallible, WriterEnd> {
@@ -26,19 +51,21 @@ impl Supervisor<'_> {
                     false => self.prepare_improvement().await,
                 }
             };
-            let mirrors = tokio::select! {
+            let Switch { mirrors, reason } = tokio::select! {
                 biased;
                 () = self.wait_for_change(is_stalled) => {
                     self.source.update_status(|status| status.wait_reason = None);
                     self.pipeline.release_retained_entries();
                     continue;
                 }
-                mirrors = prepare_switch => mirrors?,
+                switch = prepare_switch => switch?,
             };
             if self.register.lock().segments.len() >= MAX_SEGMENT_COUNT {
                 return Err(WriterEnd::Restart);
             }
-            self.penalize_failed_mirrors();
+            self.penalize_failed_mirrors(reason == SwitchReason::Slow);
+            let store_bytes = self.source.placement.lock().store_bytes;
+            tracing::info!(store_bytes, "switching mirrors: {reason}");
             let needs_backfill = !self.pipeline.has_retained_entries();
             self.append_segment(mirrors).await?;
             self.source.update_status(|status| status.switch_count += 1);
@@ -53,12 +80,9 @@ impl Supervisor<'_> {
     ///
     /// The switch happens only if another mirror syncs, and the directory answers, while the old
     /// mirror stays silent. Load on this machine or its link delays those too, so it causes none.
-    async fn prepare_replacement(&self) -> Result<Vec<OpenMirror>, WriterEnd> {
+    async fn prepare_replacement(&self) -> Result<Switch, WriterEnd> {
         let links = self.source.list_links();
-        let may_recover =
-            links.iter().any(|link| link.state.lock().problem == Some(MirrorError::Silent));
-        let grace_period = GRACE_BACKOFF.compute_delay(self.count_excess_switches(GRACE_WINDOW));
-        let switch_at = Instant::now() + if may_recover { grace_period } else { Duration::ZERO };
+        let (suspected_at, silence_limit) = (Instant::now(), self.compute_silence_limit());
         let mut failure_count = 0;
         loop {
             if links
@@ -66,7 +90,7 @@ impl Supervisor<'_> {
                 .all(|link| matches!(link.state.lock().problem, None | Some(MirrorError::Slow)))
             {
                 match self.open_faster_mirrors(&mut failure_count).await? {
-                    Some(mirrors) => return Ok(mirrors),
+                    Some(switch) => return Ok(switch),
                     None => sleep(REPLACEMENT_DELAY).await,
                 }
                 continue;
@@ -75,16 +99,44 @@ impl Supervisor<'_> {
             self.source.update_candidates();
             let candidates = self.source.placement.lock().list_replacements(&working_mirrors);
             if let Some(mirrors) = self.open_segment(candidates, REPLACEMENT_DELAY).await? {
-                sleep_until(switch_at).await;
-                return Ok(mirrors);
+                let mut switch_at = suspected_at + silence_limit - SUSPICION_TIMEOUT;
+                if LINK_MONITOR.is_congested() {
+                    // The link may have returned only now.
+                    switch_at = switch_at.max(Instant::now() + CONGESTED_REDIAL_TIME);
+                }
+                let _ = timeout_at(switch_at, self.wait_for_certain_failure(&links)).await;
+                if links.iter().any(|link| link.state.lock().problem == Some(MirrorError::Silent)) {
+                    // If the mirror was only delayed, so may the next one be.
+                    self.source.peak_latency.lock().record_latency(Instant::now(), silence_limit);
+                }
+                return Ok(Switch { mirrors, reason: SwitchReason::Failed });
             }
             sleep(RETRY_BACKOFF.compute_delay(failure_count)).await;
             failure_count += 1;
         }
     }
 
+    fn compute_silence_limit(&self) -> Duration {
+        self.source.peak_latency.lock().get_silence_limit(Instant::now())
+    }
+
+    /// Waits until none of `links` is merely silent, or about to be connected again.
+    async fn wait_for_certain_failure(&self, links: &[Arc<Link>]) {
+        let may_recover = |link: &Arc<Link>| {
+            let state = link.state.lock();
+            state.is_redialing || state.problem == Some(MirrorError::Silent)
+        };
+        loop {
+            let changed = self.source.link_changed.notified();
+            if !links.iter().any(may_recover) {
+                return;
+            }
+            changed.await;
+        }
+    }
+
     /// Waits, while commits continue, until better mirrors have opened the next segment.
-    async fn prepare_improvement(&self) -> Result<Vec<OpenMirror>, WriterEnd> {
+    async fn prepare_improvement(&self) -> Result<Switch, WriterEnd> {
         // The pipeline retains entries for one catch-up at a time.
         let catch_up_lock = Mutex::new(());
         let find_mirrors = async {
@@ -97,9 +149,9 @@ impl Supervisor<'_> {
                 let is_urgent = self.source.progress.lock().status.is_copy_missing;
                 if (is_urgent
                     || self.switch_times.front().is_none_or(|time| time.elapsed() >= delay))
-                    && let Some(mirrors) = self.open_better_mirrors().await?
+                    && let Some(switch) = self.open_better_mirrors().await?
                 {
-                    return Ok(mirrors);
+                    return Ok(switch);
                 }
             }
         };
@@ -107,8 +159,8 @@ impl Supervisor<'_> {
             let mut failure_count = 0;
             loop {
                 sleep(IMPROVEMENT_INTERVAL).await;
-                if let Some(mirrors) = self.open_faster_mirrors(&mut failure_count).await? {
-                    return Ok(mirrors);
+                if let Some(switch) = self.open_faster_mirrors(&mut failure_count).await? {
+                    return Ok(switch);
                 }
             }
         };
@@ -128,10 +180,7 @@ impl Supervisor<'_> {
 
     /// Waits until a former mirror has returned during the backfill to its replacement, and has
     /// caught up.
-    async fn open_returned_mirror(
-        &self,
-        catch_up_lock: &Mutex<()>,
-    ) -> Result<Vec<OpenMirror>, WriterEnd> {
+    async fn open_returned_mirror(&self, catch_up_lock: &Mutex<()>) -> Result<Switch, WriterEnd> {
         let start_time = Instant::now();
         loop {
             sleep((start_time.elapsed() / 16).clamp(MIN_RETURN_INTERVAL, MAX_RETURN_INTERVAL))
@@ -145,22 +194,33 @@ impl Supervisor<'_> {
                 && self.source.have_recovered(&[mirror]).await
                 && self.catch_up(mirror).await == CatchUp::Done
             {
-                return Ok(mirrors);
+                return Ok(Switch { mirrors, reason: SwitchReason::Returned });
             }
             self.source.placement.lock().add_penalty(&returned, 1, Instant::now());
         }
     }
 
-    async fn open_better_mirrors(&self) -> Result<Option<Vec<OpenMirror>>, WriterEnd> {
+    async fn open_better_mirrors(&self) -> Result<Option<Switch>, WriterEnd> {
         let (config, link_count) = (&self.source.options.config, self.source.list_links().len());
         let working_mirrors = self.list_working_mirrors();
         let is_new = |address: &MirrorAddress| !working_mirrors.contains(address);
         let mut candidates =
             self.source.placement.lock().select_best(&working_mirrors, config.count);
-        let is_needed = working_mirrors.len() < link_count.max(1)
-            || self.source.list_links().iter().any(|link| link.state.lock().has_expired_log)
-            || (config.quorum..working_mirrors.len()).contains(&candidates.len());
-        if !is_needed && !candidates.iter().any(is_new) {
+        let has_expired_log =
+            self.source.list_links().iter().any(|link| link.state.lock().has_expired_log);
+        let reason = if working_mirrors.len() < link_count.max(1) {
+            SwitchReason::Missing
+        } else if has_expired_log {
+            SwitchReason::ExpiredLog
+        } else if (config.quorum..working_mirrors.len()).contains(&candidates.len()) {
+            SwitchReason::Surplus
+        } else {
+            let placement = self.source.placement.lock();
+            SwitchReason::Outranked(placement.explain_selection(&working_mirrors, &candidates))
+        };
+        let is_needed = !matches!(reason, SwitchReason::Outranked(_));
+        let can_wait = LINK_MONITOR.is_congested() && self.source.has_room();
+        if !is_needed && (can_wait || !candidates.iter().any(is_new)) {
             self.source.update_status(|status| status.wait_reason = None);
             return Ok(None);
         } else if candidates.len() < config.quorum {
@@ -177,7 +237,7 @@ impl Supervisor<'_> {
                 is_ready = self.catch_up(mirror).await != CatchUp::Failed;
             }
             if is_ready {
-                return Ok(Some(mirrors));
+                return Ok(Some(Switch { mirrors, reason }));
             }
         }
         sleep(IMPROVEMENT_DELAY).await;
@@ -189,12 +249,14 @@ impl Supervisor<'_> {
     async fn open_faster_mirrors(
         &self,
         failure_count: &mut u32,
-    ) -> Result<Option<Vec<OpenMirror>>, WriterEnd> {
-        let slow_mirrors = self.list_slow_mirrors();
-        if slow_mirrors.is_empty() {
+    ) -> Result<Option<Switch>, WriterEnd> {
+        let slow_links = self.list_slow_links();
+        // A congested link delays every mirror, and a test would add to its load.
+        if slow_links.is_empty() || LINK_MONITOR.is_congested() {
             return Ok(None);
         }
-        let is_fast = |address: &MirrorAddress| slow_mirrors.iter().all(|slow| slow.0 != *address);
+        let is_fast =
+            |address: &MirrorAddress| slow_links.iter().all(|link| link.address != *address);
         let mut retained = self.list_working_mirrors();
         retained.retain(is_fast);
         self.source.update_candidates();
@@ -203,12 +265,10 @@ impl Supervisor<'_> {
         if let Some(mirrors) = self.open_segment(candidates, REPLACEMENT_DELAY).await? {
             let new_mirrors: Vec<_> =
                 mirrors.iter().filter(|item| !retained.contains(&item.address)).collect();
-            let get_latency = || self.list_slow_mirrors().into_iter().map(|slow| slow.1).min();
-            let byte_count = self.pipeline.get_backlog_bytes();
             if !new_mirrors.is_empty()
-                && self.source.are_faster(&new_mirrors, byte_count, get_latency).await
+                && self.source.are_faster(&new_mirrors, &slow_links, &self.pipeline).await
             {
-                return Ok(Some(mirrors));
+                return Ok(Some(Switch { mirrors, reason: SwitchReason::Slow }));
             }
         }
         let pause = COMPARISON_BACKOFF.compute_delay(*failure_count);
@@ -218,23 +278,24 @@ impl Supervisor<'_> {
         Ok(None)
     }
 
-    /// Returns each slow mirror with its commit latency. A switch costs a backfill, so a large store
-    /// tolerates slow commits for longer.
-    fn list_slow_mirrors(&self) -> Vec<(MirrorAddress, Duration)> {
-        let store_gib = self.source.placement.lock().store_bytes >> 30;
-        let min_duration = MIN_SLOW_DURATION + SLOW_DURATION_PER_GIB * store_gib as u32;
-        let links = self.source.list_links();
-        let get_latency = |link: &Arc<Link>| {
-            Some((link.address.clone(), link.get_slow_latency(&self.pipeline, min_duration)?))
-        };
-        links.iter().filter_map(get_latency).collect()
+    /// A switch costs a copy, so a mirror must have been slow for about as long as that takes, and for
+    /// twice as long with each recent switch.
+    fn list_slow_links(&self) -> Vec<Arc<Link>> {
+        let store_bytes = self.source.placement.lock().store_bytes;
+        let copy_time = Duration::from_secs(store_bytes / COPY_BYTES_PER_SECOND);
+        let switch_count =
+            self.switch_times.iter().filter(|time| time.elapsed() < SLOW_WINDOW).count();
+        let min_duration = (MIN_SLOW_DURATION + copy_time) * (1 << switch_count.saturating_sub(1));
+        let mut links = self.source.list_links();
+        links.retain(|link| link.is_slow(&self.pipeline, min_duration));
+        links
     }
 
     /// A closed connection costs no commit any time, so a restart gets no penalty.
-    fn penalize_failed_mirrors(&self) {
-        let slow_mirrors = self.list_slow_mirrors();
+    fn penalize_failed_mirrors(&self, has_lost_races: bool) {
+        let slow_links = self.list_slow_links();
         for link in self.source.list_links() {
-            let is_slow = slow_mirrors.iter().any(|slow| slow.0 == link.address);
+            let is_slow = has_lost_races && slow_links.iter().any(|slow| Arc::ptr_eq(slow, &link));
             let problem = link.state.lock().problem.clone();
             let Some(problem) = problem.or(is_slow.then_some(MirrorError::Slow)) else { continue };
             tracing::warn!("replacing {}: {problem}", link.address);
@@ -308,9 +369,8 @@ impl Supervisor<'_> {
     }
 }
 
-/// How long a silent mirror has left once it is suspected. It doubles if switches are frequent.
-const GRACE_BACKOFF: Backoff = Backoff::new(Duration::from_millis(400), Duration::from_secs(10));
-const GRACE_WINDOW: Duration = Duration::from_secs(30);
+/// The time for a new connection to a silent mirror on a link that loses packets.
+const CONGESTED_REDIAL_TIME: Duration = Duration::from_secs(4);
 /// The pause between a switch and one that is not forced.
 const IMPROVEMENT_BACKOFF: Backoff = Backoff::new(Duration::from_secs(1), Duration::from_mins(10));
 const IMPROVEMENT_WINDOW: Duration = Duration::from_hours(2);
@@ -326,6 +386,7 @@ const REPLACEMENT_DELAY: Duration = Duration::from_millis(200);
 const IMPROVEMENT_DELAY: Duration = Duration::from_secs(5);
 const COMPARISON_BACKOFF: Backoff = Backoff::new(Duration::from_secs(1), Duration::from_secs(30));
 const MIN_SLOW_DURATION: Duration = Duration::from_secs(3);
-const SLOW_DURATION_PER_GIB: Duration = Duration::from_millis(100);
+const COPY_BYTES_PER_SECOND: u64 = 200_000_000;
+const SLOW_WINDOW: Duration = Duration::from_mins(10);
 /// Keeps the relay away for about a minute the first time, and for an hour the second.
 const SLOW_PENALTY: u32 = 7;

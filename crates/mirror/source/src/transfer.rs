@@ -109,12 +109,14 @@ impl MirrorSource {
         let (window, mut unanswered) = mpsc::channel(UPLOAD_WINDOW_FRAME_COUNT);
         let Connection { requests: writer, responses } = connection;
         let send = async move {
-            while let Some(request) = requests.recv().await
-                && window.send(()).await.is_ok()
-            {
+            while let Some(request) = requests.recv().await {
                 if let MirrorRequest::WritePart { blocks, .. } = &request {
                     let byte_count: usize = blocks.iter().map(|block| block.ciphertext.len()).sum();
                     self.update_status(|status| status.checkpoint_bytes += byte_count as u64);
+                    self.pace_bulk_transfer(byte_count).await;
+                }
+                if window.send(()).await.is_err() {
+                    break;
                 }
                 writer.send(request).await?;
             }

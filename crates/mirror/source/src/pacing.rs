@@ -1,0 +1,42 @@
+//! Keeps copies from competing with commits on a congested link.
+
+use std::time::Duration;
+
+use tokio::time::{Instant, sleep};
+use vireo_transport::LINK_MONITOR;
+
+use crate::MirrorSource;
+
+impl MirrorSource {
+    /// Waits until a frame of `byte_count` bytes may cross the link. A transfer for which commits or
+    /// new messages wait is not delayed.
+    pub(crate) async fn pace_bulk_transfer(&self, byte_count: usize) {
+        let started_at = Instant::now();
+        while let Some(time_since_loss) = LINK_MONITOR.get_time_since_loss()
+            && !self.is_awaiting_copy()
+            && let delay = compute_frame_delay(byte_count, time_since_loss)
+            && let Some(remaining) = delay.checked_sub(started_at.elapsed())
+        {
+            sleep(remaining.min(POLL_INTERVAL)).await;
+        }
+    }
+
+    fn is_awaiting_copy(&self) -> bool {
+        let status = self.get_status();
+        status.is_copy_missing || status.awaits_first_copy || !self.has_room()
+    }
+}
+
+/// The rate starts low after each loss and doubles at fixed intervals, so a copy that causes the loss
+/// itself still uses much of the link.
+fn compute_frame_delay(byte_count: usize, time_since_loss: Duration) -> Duration {
+    let rate = MIN_BYTES_PER_SECOND * time_since_loss.div_duration_f64(DOUBLING_INTERVAL).exp2();
+    Duration::from_secs_f64(byte_count as f64 / rate).min(MAX_FRAME_DELAY)
+}
+
+const MIN_BYTES_PER_SECOND: f64 = 32e3;
+/// The rate is 130 MB/s when the link ceases to count as congested.
+const DOUBLING_INTERVAL: Duration = Duration::from_millis(2500);
+/// A copy still ends on a link that always loses packets.
+const MAX_FRAME_DELAY: Duration = Duration::from_secs(10);
+const POLL_INTERVAL: Duration = Duration::from_millis(500);

@@ -1,0 +1,38 @@
+# Mirrors stay put
+
+## Problem
+
+At full size, 294 of 400 relays switched 808 times in 6 minutes, and parts were 43% of the bytes sent to mirrors. The log gave no reasons. It now does.
+
+| Cause | Change |
+|---|---|
+| A fixed 0.8 s of silence, which a machine that is short of CPU exceeds | Three times the longest recent commit, if that is more. A switch for silence counts as such a commit. A healthy relay still leaves after 0.8 s. |
+| A closed connection caused a switch at once, and TCP's backoff looked like a silent mirror | The same mirror is dialed first |
+| Two samples of a candidate against the current mirror's best commit; under load some candidate is lucky | Eight races against slow commits, which it must all win. Only the last sends the backlog, where both samples did. |
+| One fast commit cleared a mirror's record, while 3 s of slow ones sufficed for any store | Slow time accumulates, fast time cancels a third as much, and the threshold includes the time of the copy |
+| The current mirror's round trip rose by a 64th with each second's sample, and the others' once a minute. After a minute of load it looked 2.5 times as distant. | It rises once a minute, and a switch must save 10 ms |
+
+## Why the largest relay left its standalone mirror
+
+This is computed from the run's sizes; its log has no reason. The store had 4.9 GB, and the volume 15 GB free once the copy was gone. A mirror ranked as nearly full, and so below any peer
+with room, when less than an eighth of its capacity plus a quarter of the copy was free: at a copy of 10 GB, or 2.04 times the store. The first refresh was due at 2.1 times, and the early one
+for lack of room later still. So the relay left for a log that its next checkpoint would have replaced. On the peer its copy was incomplete and its room small, so it deferred new messages.
+
+The replaceable log now counts as room, unless the relay has deferred messages for 5 s.
+
+## Checkpoints
+
+Bytes of parts for each byte of commits, in the model of `refresh.rs`, and the peak size of the copy as a multiple of the store. These are simulated.
+
+| Lifetimes of rows | Log per stored byte | Copy within 2.25x | **With room** |
+|---|---|---|---|
+| Equal | 2.2 | 0.88 | 0.00, 5.0x |
+| Within 30% of the mean | 2.2 | 0.89 | 0.06, 5.0x |
+| From a tenth to three times the mean | 2.2 | 0.89 | 0.18, 5.3x |
+| The same | 4.0 | 0.88 | 0.19, 5.8x |
+| Nothing is deleted | 4.0 | 1.08 | 0.00, 4.0x |
+
+With parts that are rewritten, a fifth and a copy of 2.25 times the store exclude each other: a whole checkpoint must then follow each 1.1 stores of log. So a mirror with spare room trades its disk, and
+the time of a restore, for the link. One that is half full keeps the old bound.
+
+A budget alone, with the old threshold, spent its whole fifth on whole parts (0.20 and 0.22 for equal lifetimes), where a slightly longer log makes them empty. So the threshold with room is three times the store.
