@@ -21,6 +21,12 @@ pub enum Fault {
         /// The limit. Overlapping limits act as links in series.
         bandwidth_mbit_s: f64,
     },
+    /// Drops each target's packets above a rate, in both directions together and on all connections.
+    /// It needs root, `nft` and a network namespace with only a loopback interface.
+    PacketLimit {
+        /// The limit.
+        packets_per_s: u32,
+    },
     /// Sends SIGKILL. Unsynced writes survive.
     ProcessKill,
     /// Sends SIGKILL, withholds the closing of connections and discards unsynced writes.
@@ -74,6 +80,7 @@ impl Fault {
                 | Self::OutboundPartition
                 | Self::LookupOutage
                 | Self::BandwidthLimit { .. }
+                | Self::PacketLimit { .. }
                 | Self::PowerLoss
         )
     }

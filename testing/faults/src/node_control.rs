@@ -15,6 +15,7 @@ use vireo_cluster::{Node, Signal};
 use vireo_protocol::RelayId;
 use vireo_storage::remove_restart_records;
 
+use crate::network::packet_limit::{add_packet_limit, remove_packet_limit};
 use crate::{
     Fault,
     disk::{
@@ -109,6 +110,7 @@ impl NodeControl {
                 self.node.send_signal(Signal::STOP)?;
             }
             Fault::DiskFull | Fault::FsyncFailure => state.disk_error_count += 1,
+            Fault::PacketLimit { packets_per_s } => add_packet_limit(&self.node, packets_per_s)?,
             _ => {}
         }
         Ok(())
@@ -126,6 +128,9 @@ impl NodeControl {
             Fault::ProcessPause | Fault::DiskSnapshot { .. } => state.pause_count -= 1,
             Fault::DiskFull | Fault::FsyncFailure => state.disk_error_count -= 1,
             Fault::Decommission => self.erase_disk(&mut state).await?,
+            Fault::PacketLimit { packets_per_s } => {
+                return remove_packet_limit(&self.node, packets_per_s);
+            }
             _ => return Ok(()),
         }
         self.resume_node(&mut state).await

@@ -173,6 +173,9 @@ pub fn convert_fault(fault: &ScheduledFault<'_>, snapshot_id: usize) -> Fault {
         FaultKind::BandwidthLimit => {
             Fault::BandwidthLimit { bandwidth_mbit_s: entry.bandwidth_mbit_s.unwrap_or_default() }
         }
+        FaultKind::PacketLimit => {
+            Fault::PacketLimit { packets_per_s: entry.packets_per_s.unwrap_or_default() }
+        }
         FaultKind::SlowDisk => Fault::SlowDisk {
             sync_delay: Duration::from_secs_f64(entry.sync_delay_ms.unwrap_or_default() / 1000.0),
         },

@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
+use vireo_client::session::SessionOptions;
 
 /// A workload file.
 #[derive(Clone, Debug, Deserialize)]
@@ -121,8 +122,11 @@ pub struct Graph {
 #[derive(Clone, Debug, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Client {
+    #[serde(default = "get_library_timeout_ms")]
     pub request_timeout_ms: u32,
+    #[serde(default = "get_library_backoff_ms")]
     pub retry_backoff_ms: [u32; 2],
+    #[serde(default = "get_library_jitter")]
     pub retry_jitter: bool,
     pub response_loss_fraction: f64,
     pub duplicate_fraction: f64,
@@ -282,6 +286,7 @@ pub struct Fault {
     pub kind: FaultKind,
     pub offset_ms: Option<i64>,
     pub bandwidth_mbit_s: Option<f64>,
+    pub packets_per_s: Option<u32>,
     pub sync_delay_ms: Option<f64>,
     pub snapshot_age_s: Option<f64>,
     pub relay_count: Option<usize>,
@@ -319,6 +324,7 @@ pub enum FaultKind {
     Decommission,
     ClockOffset,
     BandwidthLimit,
+    PacketLimit,
     SlowDisk,
     DiskFull,
     FsyncFailure,
@@ -393,6 +399,19 @@ pub enum Scope {
 #[serde(rename_all = "snake_case")]
 pub enum GroupBy {
     RecipientRelay,
+}
+
+fn get_library_timeout_ms() -> u32 {
+    SessionOptions::default().request_timeout.as_millis() as u32
+}
+
+fn get_library_backoff_ms() -> [u32; 2] {
+    let SessionOptions { initial_backoff, max_backoff, .. } = SessionOptions::default();
+    [initial_backoff, max_backoff].map(|delay| delay.as_millis() as u32)
+}
+
+fn get_library_jitter() -> bool {
+    SessionOptions::default().retry_jitter
 }
 
 fn get_one<T: From<u8>>() -> T {

@@ -258,6 +258,7 @@ fn validate_fault_parameters(fault: &Fault) -> Result<()> {
             FaultKind::BandwidthLimit,
             "bandwidth_limit",
         ),
+        ("packets_per_s", fault.packets_per_s.is_some(), FaultKind::PacketLimit, "packet_limit"),
         ("sync_delay_ms", fault.sync_delay_ms.is_some(), FaultKind::SlowDisk, "slow_disk"),
         (
             "snapshot_age_s",
@@ -278,6 +279,7 @@ fn validate_fault_parameters(fault: &Fault) -> Result<()> {
     )?;
     check_value("snapshot_age_s", fault.snapshot_age_s.unwrap_or_default(), 0.0..=fault.start_s)?;
     check_value("bandwidth_mbit_s", fault.bandwidth_mbit_s.unwrap_or(1.0), 0.001..=1e6)?;
+    check_value("packets_per_s", fault.packets_per_s.unwrap_or(1), 1..)?;
     check_value("sync_delay_ms", fault.sync_delay_ms.unwrap_or_default(), 0.0..=1e6)
 }
 

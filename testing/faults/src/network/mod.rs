@@ -2,6 +2,7 @@
 
 mod link_table;
 mod link_watcher;
+pub(crate) mod packet_limit;
 mod proxy;
 mod proxy_pool;
 
@@ -139,6 +140,10 @@ impl Network {
                 .node_indices
                 .iter()
                 .for_each(|&index| self.table.add_byte_time(index, sign * byte_time_ps));
+            return Ok(());
+        }
+        if let Fault::PacketLimit { .. } = active.fault {
+            // Each node's control sets it. It needs the network only for the nodes' source addresses.
             return Ok(());
         }
         let is_target = |index| active.node_indices.binary_search(&index).is_ok();
