@@ -62,6 +62,52 @@ async fn transfers_that_outlast_the_timeout_complete_on_one_connection() {
 }
 
 #[tokio::test]
+async fn connection_outlasts_a_stall_above_the_timeout() {
+    let federation = TestFederation::start(1).await;
+    let proxy = TunnelProxy::start(100_000_000, Duration::ZERO).await;
+    let account = create_proxied_account(&federation, &proxy, Duration::from_secs(1)).await;
+    let login = account.session.wait_for_login().await.unwrap();
+    let pause = federation.inject_relay_fault(Fault::ProcessPause, 0).await;
+    let save = account.submit_text(account.id, None, "text");
+    let mut state = account.session.state().clone();
+    drop(apply_timeout(state.wait_for(|state| state.last_error.is_some())).await.unwrap());
+    federation.remove_fault(pause).await.unwrap();
+    apply_timeout(save).await.unwrap();
+    assert!(Arc::ptr_eq(&login, &account.session.wait_for_login().await.unwrap()));
+}
+
+#[tokio::test]
+async fn waiting_send_replaces_a_connection_that_is_silently_dead() {
+    let federation = TestFederation::start(1).await;
+    let proxy = TunnelProxy::start(100_000_000, Duration::ZERO).await;
+    let account = create_proxied_account(&federation, &proxy, Duration::from_secs(1)).await;
+    proxy.silence_tunnels();
+    account.deliver_text(account.id, "text").await;
+    assert_eq!(account.read_texts().await, ["text"]);
+}
+
+#[tokio::test]
+async fn idle_device_follows_a_move_that_its_silent_connection_does_not_report() {
+    let federation = TestFederation::start(2).await;
+    let proxy = TunnelProxy::start(100_000_000, Duration::ZERO).await;
+    let account = federation.create_account(0).await;
+    let options = SessionOptions {
+        proxy: ProxyRules::new(&proxy.url, ""),
+        request_timeout: Duration::from_secs(1),
+        ping_interval: Duration::from_secs(1),
+        ..SessionOptions::default()
+    };
+    let client = Federation::new(federation.client.info().clone(), options);
+    let (account_key, device_key) = (account.account_key.clone(), account.device_key.clone());
+    let idle = TestAccount::log_in(&client, account_key, device_key, account.route()).await;
+    proxy.silence_tunnels();
+    let destination = federation.get_relay(1).id;
+    account.move_to(destination).await.unwrap();
+    let mut state = idle.session.state().clone();
+    drop(apply_timeout(state.wait_for(|state| state.home == destination)).await.unwrap());
+}
+
+#[tokio::test]
 async fn round_trip_above_the_configured_timeout_extends_it() {
     let federation = TestFederation::start(1).await;
     let proxy = TunnelProxy::start(1_000_000, Duration::from_millis(500)).await;

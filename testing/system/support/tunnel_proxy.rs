@@ -6,6 +6,7 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use tokio::io::{AsyncBufReadExt, AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt, BufReader};
 use tokio::net::{TcpListener, TcpStream};
+use tokio::sync::watch;
 use tokio::time::{Instant, sleep_until};
 use tokio_util::task::AbortOnDropHandle;
 
@@ -14,6 +15,8 @@ pub struct TunnelProxy {
     /// The value for `HTTPS_PROXY`.
     pub url: String,
     targets: Arc<Mutex<Vec<String>>>,
+    /// Counts the calls of [`Self::silence_tunnels`].
+    generation: watch::Sender<u32>,
     _task: AbortOnDropHandle<()>,
 }
 
@@ -25,13 +28,28 @@ impl TunnelProxy {
         let link = Link { bits_per_second, delay: round_trip / 2 };
         let targets = Arc::<Mutex<_>>::default();
         let shared_targets = targets.clone();
+        let (generation, generations) = watch::channel(0);
         let task = tokio::spawn(async move {
             let mut tunnels = tokio::task::JoinSet::new();
             while let Ok((stream, _)) = listener.accept().await {
-                tunnels.spawn(link.serve_tunnel(stream, shared_targets.clone()));
+                let (targets, mut generations) = (shared_targets.clone(), generations.clone());
+                generations.mark_unchanged();
+                tunnels.spawn(async move {
+                    let mut tunnel = std::pin::pin!(link.serve_tunnel(stream, targets));
+                    tokio::select! {
+                        biased;
+                        _ = generations.changed() => std::future::pending().await,
+                        result = &mut tunnel => result,
+                    }
+                });
             }
         });
-        Self { url, targets, _task: AbortOnDropHandle::new(task) }
+        Self { url, targets, generation, _task: AbortOnDropHandle::new(task) }
+    }
+
+    /// Makes the open tunnels forward nothing more without closing them, like a NAT that has lost its state.
+    pub fn silence_tunnels(&self) {
+        self.generation.send_modify(|generation| *generation += 1);
     }
 
     /// Returns the `host:port` of each tunnel so far.

@@ -81,6 +81,11 @@ impl Client {
         self.context.session.state().borrow().last_error.clone()
     }
 
+    /// Ends the long retry delays of a long outage. Call it when the device's network returns.
+    pub fn retry_now(&self) {
+        self.context.session.retry_now();
+    }
+
     /// Returns when a slow upload or download last progressed, so that a caller's own timeout need
     /// not cancel it.
     pub fn transfer_progressed_at(&self) -> Option<std::time::Instant> {

@@ -152,6 +152,9 @@ pub(crate) async fn run_outbox(
             outbox.handle_completion(completion);
         }
         login_status = state.borrow().get_login_status();
+        if !requests.is_empty() && login_status == Ok(false) {
+            outbox.context.session.retry_now();
+        }
         if let Err(error) = outbox.commit_batch(requests).await {
             tracing::warn!(%error, "the outbox cannot write to the profile");
         }

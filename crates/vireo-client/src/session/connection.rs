@@ -57,7 +57,7 @@ async fn run_connection(
     unsent: &mut Vec<(Request, Reply)>,
     unanswered: &mut PendingRequests<Reply>,
 ) -> Result<()> {
-    let mut socket = federation.connect(relay, None).await?.socket;
+    let mut socket = federation.connect(relay).await?.socket;
     loop {
         if unanswered.is_empty() {
             socket.timer.stop();

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use tokio::sync::{mpsc, oneshot, watch};
+use tokio::sync::{Notify, mpsc, oneshot, watch};
 use tokio_util::task::AbortOnDropHandle;
 use vireo_protocol::call::{self, Call};
 use vireo_protocol::limits::MAX_CIPHERTEXT_BYTES;
@@ -14,6 +14,7 @@ use vireo_protocol::{
 };
 
 use super::driver::{Command, Driver};
+use super::federation::create_timer;
 use super::login::Connector;
 use super::relay_clock::RelayClock;
 use super::{Federation, Saved, Submission, SubmitCallback};
@@ -137,8 +138,14 @@ impl DeviceSession {
         });
         let (commands, receiver) = mpsc::unbounded_channel();
         let federation = federation.clone();
-        let connector =
-            Connector { federation: federation.clone(), account, device_key, state: state_sender };
+        let connector = Connector {
+            federation: federation.clone(),
+            account,
+            device_key,
+            state: state_sender,
+            retry_requested: Notify::new(),
+            timer: create_timer(federation.options()),
+        };
         let driver = Driver::new(connector, receiver, config.last_key, config.resolutions);
         let _driver = AbortOnDropHandle::new(tokio::spawn(driver.run()));
         Self { federation, commands, state, _driver }
@@ -226,6 +233,12 @@ impl DeviceSession {
     /// Connects to the home that `route` names, if it is valid and newer than the session's.
     pub fn update_route(&self, route: CommittedRoute) {
         self.send_command(Command::UpdateRoute(Box::new(route)));
+    }
+
+    /// Ends the long retry delays of a long outage, as each new request does. Call it when the
+    /// device's network returns.
+    pub fn retry_now(&self) {
+        self.send_command(Command::RetryNow);
     }
 
     /// Closes the connection and connects again.

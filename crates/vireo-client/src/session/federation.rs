@@ -93,7 +93,7 @@ impl Federation {
 
     /// Asks `relay`, in one attempt, for the time on its clock.
     pub async fn fetch_relay_time(&self, relay: RelayId) -> Result<Timestamp> {
-        Ok(self.connect(relay, None).await?.hello.clock.get_time(boot_time::Instant::now()))
+        Ok(self.connect(relay).await?.hello.clock.get_time(boot_time::Instant::now()))
     }
 
     /// Returns the federation's id.
@@ -213,11 +213,18 @@ impl Federation {
         self.verify_record(devices)
     }
 
-    /// Connects to the first node of `relay` that accepts, other than `excluded_url`.
-    pub(super) async fn connect(
+    /// Connects to the first node of `relay` that accepts.
+    pub(super) async fn connect(&self, relay: RelayId) -> Result<NodeConnection> {
+        self.connect_with(relay, None, None).await
+    }
+
+    /// Like [`Self::connect`], but skips `excluded_url`. A session has its own `timer`, so that the
+    /// answers to other sessions do not shorten its timeout.
+    pub(super) async fn connect_with(
         &self,
         relay: RelayId,
         excluded_url: Option<&RelayUrl>,
+        timer: Option<&InitialTimer>,
     ) -> Result<NodeConnection> {
         if self.get_descriptor(relay).is_none() {
             self.refresh_descriptor(relay).await;
@@ -230,7 +237,11 @@ impl Federation {
             let Ok(mut url) = urls[index].parse::<RelayUrl>() else { continue };
             url.relay = Some(relay);
             if Some(&url) != excluded_url {
-                attempts.push(Box::pin(self.connect_node(url, index, known.timer.clone())));
+                attempts.push(Box::pin(self.connect_node(
+                    url,
+                    index,
+                    timer.unwrap_or(&known.timer).clone(),
+                )));
             }
         }
         let (connection, leader_index) =
@@ -336,7 +347,7 @@ async fn open_socket(url: &RelayUrl, options: &SessionOptions) -> Result<(Box<So
     Box::pin(Socket::open(url, options, OnFollower::Redirect, create_timer(options))).await
 }
 
-fn create_timer(options: &SessionOptions) -> InitialTimer {
+pub(super) fn create_timer(options: &SessionOptions) -> InitialTimer {
     Arc::new(Mutex::new(StallTimer::new(options.request_timeout)))
 }
 

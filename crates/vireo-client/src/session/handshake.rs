@@ -1,7 +1,7 @@
 //! The steps that open a WebSocket: TCP, a proxy's tunnel, TLS and the upgrade.
 
 use std::io;
-use std::net::SocketAddr;
+use std::net::{IpAddr, SocketAddr};
 use std::pin::pin;
 use std::sync::{Arc, LazyLock};
 
@@ -10,7 +10,7 @@ use quick_cache::sync::Cache;
 use rustls::ClientConfig;
 use rustls::pki_types::ServerName;
 use tokio::net::{TcpSocket, TcpStream};
-use tokio::time::{Duration, sleep, timeout};
+use tokio::time::{Duration, Instant, sleep, timeout};
 use tokio_rustls::TlsConnector;
 use tokio_rustls::client::TlsStream;
 use tokio_tungstenite::tungstenite::client::IntoClientRequest;
@@ -19,7 +19,7 @@ use tokio_tungstenite::{WebSocketStream, client_async_with_config, tungstenite};
 use vireo_protocol::limits::MAX_FRAME_BYTES;
 use vireo_protocol::{LEADER_HEADER, RelayId, WAIT_FOR_LEADERSHIP_HEADER};
 use vireo_transport::{
-    Arrival, ArrivalMonitor, MonitoredStream, accepts_any_key, build_device_client_config,
+    Arrival, ArrivalMonitor, MonitoredStream, Tunnel, accepts_any_key, build_device_client_config,
 };
 
 use super::{RelayUrl, SessionOptions};
@@ -35,25 +35,31 @@ pub(super) enum OnFollower {
     Redirect,
 }
 
-/// Returns the stream, and when its upgrade was requested. Fails with `TimedOut` after
+/// A WebSocket that has just been opened.
+pub(super) struct OpenedStream {
+    pub stream: Stream,
+    /// The duration of the TCP handshake, which a busy server does not extend.
+    pub connect_time: Duration,
+    /// When the upgrade was requested.
+    pub requested_at: boot_time::Instant,
+}
+
+/// Fails with `TimedOut` after
 /// `stall_timeout` in which no step completed and no byte arrived.
 pub(super) async fn open_stream(
     url: &RelayUrl,
     options: &SessionOptions,
     on_follower: OnFollower,
     stall_timeout: Duration,
-) -> io::Result<(Stream, boot_time::Instant)> {
-    let target = url.to_address();
-    let server_name = ServerName::try_from(url.host_name().to_owned()).map_err(io::Error::other)?;
-    let is_authenticated = !accepts_any_key(url.relay.map(|relay| relay.0), &server_name);
-    let tunnel = options.proxy.select_tunnel(&target)?.filter(|_| is_authenticated);
-    let address = tunnel.as_ref().map_or(target, |tunnel| tunnel.get_proxy_address());
+) -> io::Result<OpenedStream> {
+    let (server_name, tunnel, address) = select_first_hop(url, options)?;
     let connection = timeout(stall_timeout, connect_host(&address, options)).await;
     let connection = connection.unwrap_or_else(|_| Err(create_stall_error(stall_timeout)));
-    let mut stream = MonitoredStream::new(connection.map_err(|error| match tunnel {
+    let (stream, connect_time) = connection.map_err(|error| match tunnel {
         Some(_) => io::Error::new(error.kind(), format!("the proxy {address} failed: {error}")),
         None => error,
-    })?);
+    })?;
+    let mut stream = MonitoredStream::new(stream);
     let arrivals = &stream.monitor().clone();
     if let Some(tunnel) = tunnel {
         run_step(arrivals, stall_timeout, Box::pin(tunnel.open(&mut stream))).await??;
@@ -72,7 +78,7 @@ pub(super) async fn open_stream(
     let requested_at = boot_time::Instant::now();
     let upgrade = Box::pin(client_async_with_config(request, stream, Some(config)));
     let error = match run_step(arrivals, stall_timeout, upgrade).await? {
-        Ok((stream, _)) => return Ok((stream, requested_at)),
+        Ok((stream, _)) => return Ok(OpenedStream { stream, connect_time, requested_at }),
         Err(error) => error,
     };
     match parse_leader_url(&error).filter(|_| on_follower == OnFollower::Redirect) {
@@ -82,6 +88,31 @@ pub(super) async fn open_stream(
         }
         None => Err(io::Error::other(error)),
     }
+}
+
+/// Opens and resets a TCP connection, which costs a fifth of the packets of a login. Returns the time
+/// that the former took, and its local address.
+pub(super) async fn probe_path(
+    url: &RelayUrl,
+    options: &SessionOptions,
+) -> io::Result<(Duration, IpAddr)> {
+    let (_, _, address) = select_first_hop(url, options)?;
+    let (stream, connect_time) = connect_host(&address, options).await?;
+    stream.set_zero_linger()?;
+    Ok((connect_time, stream.local_addr()?.ip()))
+}
+
+/// Returns the name of the server, the tunnel to it if any, and the address to connect to.
+fn select_first_hop(
+    url: &RelayUrl,
+    options: &SessionOptions,
+) -> io::Result<(ServerName<'static>, Option<Tunnel>, String)> {
+    let target = url.to_address();
+    let server_name = ServerName::try_from(url.host_name().to_owned()).map_err(io::Error::other)?;
+    let is_authenticated = !accepts_any_key(url.relay.map(|relay| relay.0), &server_name);
+    let tunnel = options.proxy.select_tunnel(&target)?.filter(|_| is_authenticated);
+    let address = tunnel.as_ref().map_or(target, |tunnel| tunnel.get_proxy_address());
+    Ok((server_name, tunnel, address))
 }
 
 async fn run_step<T>(
@@ -103,7 +134,11 @@ fn create_stall_error(stall_timeout: Duration) -> io::Error {
     io::Error::new(io::ErrorKind::TimedOut, format!("it did not answer within {stall_timeout:.1?}"))
 }
 
-async fn connect_host(address: &str, options: &SessionOptions) -> io::Result<TcpStream> {
+/// Returns the connection and the duration of its handshake.
+async fn connect_host(
+    address: &str,
+    options: &SessionOptions,
+) -> io::Result<(TcpStream, Duration)> {
     let targets = vireo_transport::NODE_RESOLVER.resolve_address(address).await?;
     let attempts = targets.into_iter().map(|address| connect_tcp(address, options));
     race_attempts(attempts.collect()).await.ok_or(io::ErrorKind::AddrNotAvailable)?
@@ -144,7 +179,10 @@ fn parse_leader_url(error: &tungstenite::Error) -> Option<RelayUrl> {
     response.headers().get(LEADER_HEADER)?.to_str().ok()?.parse().ok()
 }
 
-async fn connect_tcp(address: SocketAddr, options: &SessionOptions) -> io::Result<TcpStream> {
+async fn connect_tcp(
+    address: SocketAddr,
+    options: &SessionOptions,
+) -> io::Result<(TcpStream, Duration)> {
     let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
     if let Some(source_address) = options.source_address {
         socket.bind((source_address, 0).into())?;
@@ -154,7 +192,8 @@ async fn connect_tcp(address: SocketAddr, options: &SessionOptions) -> io::Resul
         socket.set_zero_linger()?;
     }
     socket.set_nodelay(true)?;
-    socket.connect(address).await
+    let started_at = Instant::now();
+    Ok((socket.connect(address).await?, started_at.elapsed()))
 }
 
 /// Shares one configuration for each relay, so that its connections resume TLS sessions.

@@ -1,5 +1,6 @@
 //! Decides when a silent connection is pinged, and when the relay's other nodes are tried.
 
+use std::ops::Range;
 use std::time::Duration;
 
 use tokio::time::Instant;
@@ -9,7 +10,12 @@ use super::SessionOptions;
 /// The times of one connection's last frame and ping.
 pub(super) struct Liveness {
     is_replicated: bool,
-    pub ping_interval: Duration,
+    max_ping_interval: Duration,
+    min_ping_interval: Duration,
+    /// Shortens the next interval, so that devices that connected together do not ping together.
+    interval_factor: f64,
+    /// When the device last sent or received a message.
+    pub active_at: Instant,
     connected_at: Instant,
     received_at: Instant,
     /// When the ping was sent after which nothing has been received.
@@ -21,12 +27,13 @@ pub(super) struct Liveness {
 
 impl Liveness {
     pub fn new(options: &SessionOptions, is_replicated: bool, now: Instant) -> Self {
-        let ping_interval =
-            if is_replicated { options.failover_ping_interval } else { options.ping_interval };
         let failover_delay = INITIAL_FAILOVER_DELAY;
         Self {
             is_replicated,
-            ping_interval,
+            max_ping_interval: options.ping_interval,
+            min_ping_interval: options.failover_ping_interval,
+            interval_factor: rand::random_range(FIRST_INTERVAL_FACTORS),
+            active_at: now,
             connected_at: now,
             received_at: now,
             pinged_at: None,
@@ -38,6 +45,7 @@ impl Liveness {
     pub fn record_frame(&mut self, now: Instant, is_pong: bool) {
         self.received_at = now;
         if let Some(pinged_at) = self.pinged_at.take() {
+            self.interval_factor = rand::random_range(INTERVAL_FACTORS);
             let delay = MIN_FAILOVER_DELAY + 2 * (now - pinged_at);
             // Any other arrival shows only that the round trip is at least this long.
             self.failover_delay = if is_pong { delay } else { delay.max(self.failover_delay) };
@@ -46,12 +54,25 @@ impl Liveness {
 
     /// `requested_at` is the transmission time of the oldest unanswered request.
     pub fn get_ping_time(&self, requested_at: Option<Instant>) -> Option<Instant> {
-        let idle_time = self.received_at + self.ping_interval;
+        let idle_time = self.received_at + self.compute_ping_interval();
         let ping_time = match requested_at.filter(|_| self.is_replicated) {
             Some(time) => idle_time.min(time.max(self.received_at) + REQUEST_PING_DELAY),
             None => idle_time,
         };
         self.pinged_at.is_none().then_some(ping_time)
+    }
+
+    /// A device that has just had a message probably gets another soon, and so must notice a failed
+    /// leader quickly. One that has been idle lets its modem sleep.
+    fn compute_ping_interval(&self) -> Duration {
+        if !self.is_replicated {
+            return self.max_ping_interval.mul_f64(self.interval_factor);
+        }
+        let interval = (self.received_at - self.active_at) / IDLE_TIME_DIVISOR;
+        interval
+            .min(self.max_ping_interval)
+            .mul_f64(self.interval_factor)
+            .max(self.min_ping_interval)
     }
 
     /// `submitted_at` is when the oldest unanswered submit became the oldest. It counts although
@@ -65,6 +86,9 @@ impl Liveness {
     }
 }
 
+const FIRST_INTERVAL_FACTORS: Range<f64> = 0.1..1.0;
+const INTERVAL_FACTORS: Range<f64> = 0.8..1.0;
+const IDLE_TIME_DIVISOR: u32 = 5;
 /// With the failover delay, at most one election, so that handshakes overlap with it.
 const REQUEST_PING_DELAY: Duration = Duration::from_millis(150);
 /// A needless failover costs only handshakes with followers: the connection stays open meanwhile.
@@ -97,6 +121,25 @@ mod tests {
                 Some(now + Duration::from_millis(expected_ms))
             );
         }
+    }
+
+    #[test]
+    fn pings_to_a_replicated_relay_become_rare_while_idle_and_frequent_after_a_message() {
+        let start = Instant::now();
+        let mut liveness = Liveness::new(&SessionOptions::default(), true, start);
+        let mut counts_by_minute = [0; 10];
+        while let Some(now) = liveness.get_ping_time(None)
+            && let Some(count) = counts_by_minute.get_mut((now - start).as_secs() as usize / 60)
+        {
+            *count += 1;
+            liveness.pinged_at = Some(now);
+            liveness.record_frame(now, true);
+        }
+        assert!(counts_by_minute[1] <= 5 && counts_by_minute[9] <= 2, "{counts_by_minute:?}");
+        let now = liveness.received_at;
+        assert_eq!(liveness.get_ping_time(Some(now)), Some(now + REQUEST_PING_DELAY));
+        liveness.active_at = now;
+        assert_eq!(liveness.get_ping_time(None), Some(now + Duration::from_secs(1)));
     }
 
     #[test]

@@ -3,8 +3,8 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use tokio::sync::watch;
-use tokio::time::{Instant, sleep};
+use tokio::sync::{Notify, watch};
+use tokio::time::{Instant, sleep, sleep_until, timeout};
 use vireo_protocol::limits::MAX_PAGE_ENTRIES;
 use vireo_protocol::{
     AccountId, AccountInfo, CommittedRoute, Cursor, ErrorCode, Login, ReadTimeline, Receipt,
@@ -13,6 +13,8 @@ use vireo_protocol::{
 use vireo_reliability::{Backoff, Jitter};
 
 use super::federation::NodeConnection;
+use super::options::{MAX_RETRY_DELAY, SHORT_OUTAGE_FAILURE_COUNT, extend_for_long_outage};
+use super::socket::InitialTimer;
 use super::subscription::parse_start;
 use super::{Federation, RelayUrl, SessionState};
 use crate::{Error, Result};
@@ -23,22 +25,39 @@ pub(super) struct Connector {
     pub account: AccountId,
     pub device_key: SecretKey,
     pub state: watch::Sender<SessionState>,
+    /// Notified by a new request, which ends the long delays of a long outage.
+    pub retry_requested: Notify,
+    pub timer: InitialTimer,
 }
 
 impl Connector {
     /// Logs in at the current home. Fails only if the home refuses the device.
     pub async fn connect(&self) -> Result<NodeConnection> {
+        let poll_directory = async {
+            // Otherwise each failover would send all of the relay's devices to the directory.
+            if self.is_home_replicated() {
+                sleep(FAILOVER_PERIOD).await;
+            }
+            self.poll_directory(|| false).await
+        };
         tokio::select! {
             result = self.retry_login() => result,
-            never = self.poll_directory() => match never {},
+            () = poll_directory => unreachable!("the poll has no end condition"),
         }
     }
 
-    /// Logs in at a node of the home other than `stalled_url`. An error follows the retry delay.
-    pub async fn fail_over(self: Arc<Self>, stalled_url: RelayUrl) -> Result<NodeConnection> {
+    /// Logs in at a node of the home other than `stalled_url`. An error follows the retry delay,
+    /// which grows with the time since `stalled_at`.
+    pub async fn fail_over(
+        self: Arc<Self>,
+        stalled_url: RelayUrl,
+        stalled_at: Instant,
+    ) -> Result<NodeConnection> {
         let result = self.attempt_login(Some(&stalled_url)).await;
         if result.is_err() {
-            sleep(FAILOVER_RETRY_DELAY).await;
+            let window =
+                (stalled_at.elapsed().saturating_sub(FAILOVER_PERIOD) / 4).min(MAX_RETRY_DELAY);
+            sleep(FAILOVER_RETRY_DELAY + window.mul_f64(rand::random())).await;
         }
         result
     }
@@ -81,7 +100,7 @@ impl Connector {
                 if self.is_home_replicated() && started_at.elapsed() < FAILOVER_PERIOD {
                     delay = delay.min(FAILOVER_RETRY_DELAY);
                 }
-                sleep(delay).await;
+                self.wait_for_retry(delay, &error).await;
                 None
             };
             // A redirect or a route from the directory ends the attempt and its backoff.
@@ -97,20 +116,30 @@ impl Connector {
         }
     }
 
-    /// Looks up the route and the home's addresses while no login succeeds.
-    async fn poll_directory(&self) -> std::convert::Infallible {
-        // Otherwise each failover would send all of the relay's devices to the directory.
-        if self.is_home_replicated() {
-            sleep(FAILOVER_PERIOD).await;
-        }
+    /// Waits for `delay`, or after a new request for as long as in a short outage.
+    pub async fn wait_for_retry(&self, delay: Duration, error: &Error) {
+        let options = self.federation.options();
+        let short_delay = options.compute_retry_delay(SHORT_OUTAGE_FAILURE_COUNT, error);
+        self.sleep_unless_requested(delay, short_delay).await
+    }
+
+    async fn sleep_unless_requested(&self, delay: Duration, short_delay: Duration) {
+        let started_at = Instant::now();
+        let wait_for_request = async {
+            self.retry_requested.notified().await;
+            sleep_until(started_at + short_delay).await
+        };
+        let _ = timeout(delay, wait_for_request).await;
+    }
+
+    /// Looks up the route and the home's addresses, with backoff, until `is_done` holds.
+    pub async fn poll_directory(&self, is_done: impl Fn() -> bool) {
         let mut lookup_count = 0;
-        loop {
-            sleep(LOOKUP_BACKOFF.compute_jittered_delay(
-                lookup_count,
-                Jitter::Half,
-                rand::random(),
-            ))
-            .await;
+        while !is_done() {
+            let delay =
+                LOOKUP_BACKOFF.compute_jittered_delay(lookup_count, Jitter::Half, rand::random());
+            let excess_count = lookup_count.saturating_sub(SHORT_OUTAGE_LOOKUP_COUNT);
+            self.sleep_unless_requested(extend_for_long_outage(delay, excess_count), delay).await;
             self.refresh_route().await;
             lookup_count += 1;
         }
@@ -131,7 +160,8 @@ impl Connector {
 
     pub async fn attempt_login(&self, excluded_url: Option<&RelayUrl>) -> Result<NodeConnection> {
         let SessionState { home, receipt, .. } = *self.state.borrow();
-        let mut connection = self.federation.connect(home, excluded_url).await?;
+        let mut connection =
+            self.federation.connect_with(home, excluded_url, Some(&self.timer)).await?;
         let info = self
             .federation
             .log_in(&mut connection, self.account, &self.device_key, receipt)
@@ -179,7 +209,7 @@ impl Federation {
         account: AccountId,
         device_key: &SecretKey,
     ) -> Result<Box<AccountInfo>> {
-        let mut connection = self.connect(relay, None).await?;
+        let mut connection = self.connect(relay).await?;
         let info = self.log_in(&mut connection, account, device_key, None).await?;
         let cursor = Cursor { incarnation: info.route.incarnation, position: info.last_position };
         let subscribe =
@@ -190,7 +220,7 @@ impl Federation {
 
     /// Opens and closes a connection to `relay`, in one attempt.
     pub(crate) async fn check_connection(&self, relay: RelayId) -> Result<()> {
-        self.connect(relay, None).await.map(drop)
+        self.connect(relay).await.map(drop)
     }
 
     /// Reads, in one attempt, a page of the timeline that `relay` kept after a recovery.
@@ -202,7 +232,7 @@ impl Federation {
         after: Cursor,
     ) -> Result<TimelinePage> {
         let prove_device = async || {
-            let mut connection = self.connect(relay, None).await?;
+            let mut connection = self.connect(relay).await?;
             // A former home refuses the login, and still accepts it as proof of the device.
             match self.log_in(&mut connection, account, device_key, None).await {
                 Ok(_) | Err(Error::Refused(_)) => Ok(connection),
@@ -244,3 +274,5 @@ fn is_login_refusal(code: ErrorCode) -> bool {
 const FAILOVER_PERIOD: Duration = Duration::from_secs(5);
 const FAILOVER_RETRY_DELAY: Duration = Duration::from_millis(200);
 const LOOKUP_BACKOFF: Backoff = Backoff::new(Duration::from_secs(1), Duration::from_secs(8));
+/// About a minute.
+const SHORT_OUTAGE_LOOKUP_COUNT: u32 = 12;

@@ -18,6 +18,7 @@ mod placement;
 mod relay_clock;
 mod relay_url;
 mod socket;
+mod stall;
 mod submit_queue;
 mod subscription;
 #[cfg(feature = "load-driver")]

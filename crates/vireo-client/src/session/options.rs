@@ -3,7 +3,7 @@
 use std::net::IpAddr;
 use std::time::Duration;
 
-use vireo_reliability::{Backoff, Jitter};
+use vireo_reliability::Backoff;
 use vireo_transport::ProxyRules;
 
 use crate::{Error, Result};
@@ -16,14 +16,17 @@ pub struct SessionOptions {
     pub request_timeout: Duration,
     /// The first retry delay, which doubles with each failure.
     pub initial_backoff: Duration,
-    /// The maximum retry delay.
+    /// The maximum retry delay of the first 48 failures. Each further one adds an eighth to it, up to
+    /// 40 minutes, so that a long outage costs a few attempts an hour.
     pub max_backoff: Duration,
     /// Multiplies each retry delay by a uniform value in [0, 1].
     #[cfg(feature = "load-driver")]
     pub retry_jitter: bool,
-    /// Time without received data after which a single-node relay is pinged.
+    /// The longest time without received data after which the relay is pinged. Each interval is up
+    /// to a fifth shorter, at random.
     pub ping_interval: Duration,
-    /// The same for a replicated relay, where an unanswered ping starts a failover.
+    /// The shortest such time at a replicated relay, where an unanswered ping starts a failover. The
+    /// interval there is a fifth of the time since the last message.
     pub failover_ping_interval: Duration,
     /// The local address of connections. By default the kernel selects it.
     pub source_address: Option<IpAddr>,
@@ -43,7 +46,7 @@ impl Default for SessionOptions {
             max_backoff: Duration::from_secs(3),
             #[cfg(feature = "load-driver")]
             retry_jitter: true,
-            ping_interval: Duration::from_secs(30),
+            ping_interval: Duration::from_secs(48),
             failover_ping_interval: Duration::from_secs(1),
             source_address: None,
             proxy: ProxyRules::from_environment(),
@@ -75,16 +78,53 @@ impl SessionOptions {
 
     /// Returns the delay after `error`, which `failure_count` consecutive failures preceded.
     pub(crate) fn compute_retry_delay(&self, failure_count: u32, error: &Error) -> Duration {
-        let backoff = Backoff::new(self.initial_backoff, self.max_backoff);
-        let delay = backoff.compute_jittered_delay(failure_count, Jitter::Full, rand::random());
+        let delay =
+            Backoff::new(self.initial_backoff, self.max_backoff).compute_delay(failure_count);
+        let excess_count = failure_count.saturating_sub(SHORT_OUTAGE_FAILURE_COUNT);
+        let factor: f64 = rand::random();
         #[cfg(feature = "load-driver")]
-        let delay = if self.retry_jitter { delay } else { backoff.compute_delay(failure_count) };
-        let suggested_ms = match error {
-            Error::Refused(error) => error.retry_after_ms.unwrap_or(0).min(MAX_RETRY_AFTER_MS),
-            _ => 0,
-        };
-        delay.max(Duration::from_millis(suggested_ms.into()))
+        let factor = if self.retry_jitter { factor } else { 1.0 };
+        extend_for_long_outage(delay, excess_count).mul_f64(factor).max(get_retry_after(error))
     }
 }
 
+/// Returns the least delay that `error` asks for.
+pub(super) fn get_retry_after(error: &Error) -> Duration {
+    let Error::Refused(error) = error else { return Duration::ZERO };
+    Duration::from_millis(error.retry_after_ms.unwrap_or(0).min(MAX_RETRY_AFTER_MS).into())
+}
+
+/// Adds an eighth to `delay` for each of `excess_count` failures. The delay thus stays a fraction of
+/// the outage's length.
+pub(super) fn extend_for_long_outage(delay: Duration, excess_count: u32) -> Duration {
+    let factor = 1.125_f64.powf(excess_count.into()).min(f64::from(u32::MAX));
+    Duration::from_secs_f64((delay.as_secs_f64() * factor).min(MAX_RETRY_DELAY.as_secs_f64()))
+        .max(delay)
+}
+
+/// About a minute with the default delays.
+pub(super) const SHORT_OUTAGE_FAILURE_COUNT: u32 = 48;
+pub(super) const MAX_RETRY_DELAY: Duration = Duration::from_mins(40);
 const MAX_RETRY_AFTER_MS: u32 = 30_000;
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn retry_delay_stays_a_fraction_of_the_outage_and_ends_at_a_few_attempts_an_hour() {
+        let (options, error) = (SessionOptions::default(), Error::Unreachable(String::new()));
+        let (mut elapsed, mut counts_by_hour) = (Duration::ZERO, [0; 1000]);
+        for failure_count in 0.. {
+            let Some(count) = counts_by_hour.get_mut(elapsed.as_secs() as usize / 3600) else {
+                break;
+            };
+            *count += 1;
+            let delay = options.compute_retry_delay(failure_count, &error);
+            assert!(delay <= options.max_backoff.max(elapsed / 2), "{delay:?} after {elapsed:?}");
+            elapsed += delay;
+        }
+        assert!(counts_by_hour[0] < 110 && counts_by_hour[1] < 15, "{:?}", &counts_by_hour[..2]);
+        assert!(counts_by_hour[4..].iter().sum::<u32>() < 3500);
+    }
+}

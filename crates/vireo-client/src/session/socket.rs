@@ -8,6 +8,7 @@ use std::task::{Context, Poll, ready};
 
 use futures_util::{SinkExt, StreamExt};
 use parking_lot::Mutex;
+use tokio::net::TcpStream;
 use tokio::time::{Duration, Instant, timeout_at};
 use tokio_tungstenite::tungstenite::{self, Message};
 use vireo_protocol::call::{Call, UnexpectedResponse};
@@ -17,7 +18,7 @@ use vireo_protocol::{
 use vireo_reliability::StallTimer;
 use vireo_transport::Arrival;
 
-use super::handshake::{OnFollower, Stream, open_stream};
+use super::handshake::{OnFollower, OpenedStream, Stream, open_stream};
 use super::relay_clock::RelayClock;
 use super::{RelayUrl, SessionOptions};
 use crate::{Error, Result};
@@ -34,6 +35,8 @@ pub(super) struct Socket {
     initial_timer: InitialTimer,
     /// The time from the upgrade request to its response.
     pub round_trip: Duration,
+    /// The shortest round trip so far, of the handshakes and the pings.
+    pub min_round_trip: Duration,
     pub url: RelayUrl,
     /// Whether the relay has sent `Closing`.
     pub is_closed: bool,
@@ -63,6 +66,13 @@ pub(super) enum SocketEvent {
     Pong,
 }
 
+impl SocketEvent {
+    /// Returns whether the event shows that the relay serves. A receipt also precedes a pong.
+    pub fn is_progress(&self) -> bool {
+        !matches!(self, Self::Ping | Self::Pong | Self::Frame(RelayFrame::Receipt(_)))
+    }
+}
+
 impl Socket {
     pub async fn open(
         url: &RelayUrl,
@@ -72,7 +82,7 @@ impl Socket {
     ) -> Result<(Box<Self>, Hello)> {
         let mut timer = *initial_timer.lock();
         let opened = open_stream(url, options, on_follower, timer.get_timeout()).await;
-        let (stream, requested_at) = opened.map_err(|error| {
+        let OpenedStream { stream, connect_time, requested_at } = opened.map_err(|error| {
             if error.kind() == io::ErrorKind::TimedOut {
                 timer.record_expiry();
                 *initial_timer.lock() = timer;
@@ -90,6 +100,7 @@ impl Socket {
             timer,
             initial_timer,
             round_trip,
+            min_round_trip: round_trip.min(connect_time),
             url: url.clone(),
             is_closed: false,
             progress_time: None,
@@ -106,6 +117,10 @@ impl Socket {
         let clock = RelayClock::new(info.time, requested_at, boot_time::Instant::now())
             .ok_or_else(|| Error::Unreachable(format!("the time of {url} arrived too late")))?;
         Ok((socket, Hello { info, nonce, clock }))
+    }
+
+    pub fn get_tcp_stream(&self) -> &TcpStream {
+        self.stream.get_ref().get_ref().0.get_ref()
     }
 
     /// Queues `request` and returns its id.
@@ -160,7 +175,7 @@ impl Socket {
         }
     }
 
-    /// Doubles the next connection's timeout, and returns the error that ends this one.
+    /// Doubles the next connection's timeout, and returns the error of this one.
     pub fn record_expiry(&mut self) -> Error {
         let timeout = self.timer.get_timeout();
         self.timer.record_expiry();
@@ -192,10 +207,8 @@ impl Socket {
         };
         match event {
             SocketEvent::Frame(RelayFrame::Response { .. }) => self.record_response(),
-            SocketEvent::Frame(_) | SocketEvent::Progress => {
-                self.timer.record_progress(Instant::now())
-            }
-            SocketEvent::Ping | SocketEvent::Pong => {}
+            _ if event.is_progress() => self.timer.record_progress(Instant::now()),
+            _ => {}
         }
         if let (SocketEvent::Progress, Some(time)) = (&event, &self.progress_time) {
             *time.lock() = Some(Instant::now().into_std());

@@ -19,10 +19,7 @@ pub struct TimelineReader {
 impl TimelineReader {
     /// Connects to `relay` in one attempt.
     pub async fn connect(federation: &Federation, relay: RelayId) -> Result<Self> {
-        Ok(Self {
-            federation: federation.clone(),
-            connection: federation.connect(relay, None).await?,
-        })
+        Ok(Self { federation: federation.clone(), connection: federation.connect(relay).await? })
     }
 
     /// Logs in as a device and reads one page, in one round trip. An error closes the connection.

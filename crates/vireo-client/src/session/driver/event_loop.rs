@@ -8,10 +8,12 @@ use tokio::sync::mpsc;
 use tokio::time::{Instant, sleep};
 use vireo_protocol::RelayFrame;
 
+use super::reconnection::TransferOutcome;
 use super::{CLOCK_REFRESH_INTERVAL, Driver};
 use crate::session::federation::NodeConnection;
 use crate::session::liveness::Liveness;
 use crate::session::socket::{Socket, SocketEvent};
+use crate::session::stall::Stall;
 use crate::session::subscription::Subscription;
 use crate::{Error, Result};
 
@@ -19,7 +21,7 @@ use crate::{Error, Result};
 pub(super) type Failover = BoxFuture<'static, Result<NodeConnection>>;
 
 impl Driver {
-    /// Returns a connection to another node if this one stalls and the other accepts.
+    /// Returns a connection that replaces this one, if this one stalls.
     pub(super) async fn serve_connection(
         &mut self,
         connection: NodeConnection,
@@ -31,7 +33,8 @@ impl Driver {
         let connector = self.connector.clone();
         let options = connector.federation.options();
         let mut liveness = Liveness::new(options, connector.is_home_replicated(), Instant::now());
-        let mut timer = std::pin::pin!(sleep(liveness.ping_interval));
+        let mut timer = std::pin::pin!(sleep(options.ping_interval));
+        let mut stall: Option<Stall> = None;
         loop {
             while let Ok(command) = self.commands.try_recv() {
                 self.handle_command(command);
@@ -45,15 +48,19 @@ impl Driver {
             let full_channel =
                 self.subscription.as_ref().and_then(Subscription::get_full_channel).cloned();
             self.transmit_requests(&mut socket, now);
-            match self.get_oldest_request_time().or(liveness.pinged_at) {
-                Some(_) => socket.timer.start(now),
+            let requested_at = self.get_oldest_request_time();
+            let is_waiting = requested_at.or(liveness.pinged_at).is_some();
+            stall.take_if(|_| !is_waiting);
+            match &stall {
+                Some(stall) => stall.set_urgent(requested_at.and(liveness.pinged_at).is_some()),
+                None if is_waiting => socket.timer.start(now),
                 None => socket.timer.stop(),
             }
             let is_reading =
                 !self.subscription.as_ref().is_some_and(Subscription::is_blocking_reads);
             let (deadline, timeout) = self
                 .find_next_timeout(&socket, &liveness, is_reading, failover.is_some())
-                .unwrap_or((now + liveness.ping_interval, Timeout::Retry));
+                .unwrap_or((now + options.ping_interval, Timeout::Retry));
             if deadline <= now {
                 match timeout {
                     Timeout::Idle => {
@@ -61,9 +68,18 @@ impl Driver {
                         liveness.pinged_at = Some(now);
                     }
                     Timeout::Failover => {
-                        *failover = Some(Box::pin(connector.clone().fail_over(socket.url.clone())));
+                        let attempt = connector.clone().fail_over(socket.url.clone(), deadline);
+                        *failover = Some(Box::pin(attempt));
                     }
-                    Timeout::Response => return Err(socket.record_expiry()),
+                    Timeout::Response => {
+                        let error = socket.record_expiry();
+                        connector.state.send_modify(|state| state.last_error = Some(error));
+                        liveness.pinged_at.get_or_insert_with(|| {
+                            socket.enqueue_ping();
+                            now
+                        });
+                        stall = Some(Stall::start(connector.clone(), &socket));
+                    }
                     Timeout::ReadStall => {
                         self.subscription.iter_mut().for_each(Subscription::suspend)
                     }
@@ -81,11 +97,21 @@ impl Driver {
                 biased;
                 event = poll_fn(|context| socket.poll_event(context, is_reading)) => {
                     let (event, received_at) = (event?, Instant::now());
+                    if let Some(pinged_at) = liveness.pinged_at && let SocketEvent::Pong = event {
+                        socket.min_round_trip = socket.min_round_trip.min(received_at - pinged_at);
+                    }
                     liveness.record_frame(received_at, matches!(event, SocketEvent::Pong));
                     if let SocketEvent::Progress | SocketEvent::Frame(RelayFrame::Entry(_)) = event {
                         liveness.progressed_at = received_at;
                     }
+                    if matches!(event, SocketEvent::Frame(RelayFrame::Entry(_)))
+                        || self.submits.waiting_since().is_some()
+                    {
+                        liveness.active_at = received_at;
+                    }
+                    stall.take_if(|_| event.is_progress());
                     if let SocketEvent::Progress = event {
+                        self.transfers = self.transfers.max(TransferOutcome::Started);
                         connector.state.send_if_modified(|state| {
                             state.transfer_progressed_at = Some(received_at.into_std());
                             false
@@ -103,6 +129,9 @@ impl Driver {
                     Ok(replacement) => return Ok(replacement),
                     Err(_) => *failover = None,
                 },
+                Some(result) = OptionFuture::from(stall.as_mut().map(|stall| &mut stall.replacement)) => {
+                    return result;
+                }
                 () = &mut timer => {}
             }
         }
@@ -145,7 +174,7 @@ enum Timeout {
     Idle,
     /// A ping or a submit is unanswered: try the relay's other nodes.
     Failover,
-    /// A request or a ping is unanswered: connect again.
+    /// A request or a ping is unanswered: look for a replacement.
     Response,
     /// An unread subscription delays a response: discard its entries and read on.
     ReadStall,

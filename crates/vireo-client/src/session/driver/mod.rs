@@ -14,6 +14,7 @@ use vireo_protocol::{
     NOTIFICATION_REQUEST_ID, RelayFrame, Request, Response, Timestamp,
 };
 
+use self::reconnection::TransferOutcome;
 use super::call_queue::CallQueue;
 use super::connection::Reply;
 use super::login::Connector;
@@ -35,6 +36,7 @@ pub(super) enum Command {
     FlushAcknowledgement(Reply),
     DelayResolutions(bool),
     UpdateRoute(Box<CommittedRoute>),
+    RetryNow,
     #[cfg(feature = "load-driver")]
     ResetConnection,
 }
@@ -51,6 +53,7 @@ pub(super) struct Driver {
     clock_refresh_at: Instant,
     unanswered_clock_request: Option<(u64, boot_time::Instant)>,
     is_reset_requested: bool,
+    transfers: TransferOutcome,
 }
 
 impl Driver {
@@ -71,10 +74,14 @@ impl Driver {
             clock_refresh_at: Instant::now(),
             unanswered_clock_request: None,
             is_reset_requested: false,
+            transfers: TransferOutcome::None,
         }
     }
 
     fn handle_command(&mut self, command: Command) {
+        if matches!(command, Command::Submit(_) | Command::Call(..) | Command::RetryNow) {
+            self.connector.retry_requested.notify_waiters();
+        }
         match command {
             Command::Submit(batch) => {
                 for (submission, callback) in batch {
@@ -95,13 +102,14 @@ impl Driver {
             Command::UpdateRoute(route) => {
                 self.is_reset_requested |= self.connector.update_route(&route)
             }
+            Command::RetryNow => {}
             #[cfg(feature = "load-driver")]
             Command::ResetConnection => self.is_reset_requested = true,
         }
     }
 
     fn transmit_requests(&mut self, socket: &mut Socket, now: Instant) {
-        let Connector { federation, account, device_key, state } = &*self.connector;
+        let Connector { federation, account, device_key, state, .. } = &*self.connector;
         if self.submits.has_unsent()
             && let state = state.borrow()
             && let Some(relay_time) = state.get_relay_time()
@@ -151,6 +159,7 @@ impl Driver {
                 return self.handle_response(request_id, result.map_err(Error::from), now);
             }
             RelayFrame::Entry(entry) => {
+                self.transfers = TransferOutcome::Completed;
                 if let Some(subscription) = &mut self.subscription {
                     subscription.handle_entry(entry);
                 }
@@ -190,6 +199,7 @@ impl Driver {
             }
         }
         if self.submits.is_unanswered(id) {
+            self.transfers = TransferOutcome::Completed;
             let status = result.and_then(|response| Ok(response.into_saved()?));
             let relay_time = self.connector.state.borrow().get_relay_time().unwrap_or_default();
             self.submits.handle_response(

@@ -5,25 +5,46 @@ use std::time::Duration;
 use futures_util::future::{BoxFuture, FutureExt};
 use tokio::time::Instant;
 use vireo_protocol::{ErrorCode, RouteRank};
+use vireo_reliability::{Backoff, Jitter};
 
 use super::Driver;
 use crate::Error;
 use crate::session::federation::NodeConnection;
+use crate::session::options::MAX_RETRY_DELAY;
+
+/// What has become of the messages on one connection.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum TransferOutcome {
+    None,
+    /// Only parts of frames have arrived, which the next connection must transfer again.
+    Started,
+    /// An entry or the answer to a submit has arrived.
+    Completed,
+}
 
 impl Driver {
     /// Runs until the task is aborted.
     pub async fn run(mut self) {
         let connector = self.connector.clone();
         let options = connector.federation.options();
-        let mut failure_count = 0;
+        let (mut failure_count, mut wasted_count) = (0, 0);
         loop {
+            let mut min_delay = Duration::ZERO;
             let mut route_rank = RouteRank::from(u64::MAX);
             // Boxed, so that a connected session does not keep the memory of the handshake.
             let error = match self.wait_disconnected(Box::pin(connector.connect())).await {
                 Ok(connection) => {
                     let connected_at = Instant::now();
                     route_rank = connector.state.borrow().route_rank;
+                    self.transfers = TransferOutcome::None;
                     let error = self.serve_home(connection).await;
+                    let is_wasted = self.transfers == TransferOutcome::Started;
+                    if is_wasted && wasted_count > 0 {
+                        let (index, random) = (wasted_count - 1, rand::random());
+                        min_delay =
+                            WASTE_BACKOFF.compute_jittered_delay(index, Jitter::Half, random);
+                    }
+                    wasted_count = if is_wasted { wasted_count + 1 } else { 0 };
                     if connected_at.elapsed() > STABLE_CONNECTION_AGE {
                         failure_count = 0;
                     }
@@ -39,8 +60,12 @@ impl Driver {
                 connector.handle_error(&error).await;
                 let mut state = connector.state.subscribe();
                 let newer_route = state.wait_for(|state| state.route_rank > route_rank);
-                let delay = options.compute_retry_delay(failure_count, &error);
-                failure_count += u32::from(tokio::time::timeout(delay, newer_route).await.is_err());
+                let delay = options.compute_retry_delay(failure_count, &error).max(min_delay);
+                tokio::select! {
+                    biased;
+                    _ = newer_route => {}
+                    () = connector.wait_for_retry(delay, &error) => failure_count += 1,
+                }
             };
             self.wait_disconnected(Box::pin(back_off)).await;
         }
@@ -90,3 +115,5 @@ impl Driver {
 
 /// A connection that lasted this long resets the reconnection backoff.
 const STABLE_CONNECTION_AGE: Duration = Duration::from_secs(1);
+/// Follows the second connection in a row that ends within its first message.
+const WASTE_BACKOFF: Backoff = Backoff::new(Duration::from_secs(1), MAX_RETRY_DELAY);
