@@ -38,11 +38,7 @@ async fn json_client_submits_waits_reads_and_follows_a_move() {
     let (sending, receiving) =
         (log_in(&federation, 0, &sender).await, log_in(&federation, 1, &recipient).await);
     let key = MessageKey::generate_after(MessageKey::MIN, Timestamp::now());
-    let build_submit = |text| Submit {
-        envelope: sender.sign_envelope(recipient.id, key, text),
-        after: None,
-        incarnation: 1,
-    };
+    let build_submit = |text| Submit::new(sender.sign_envelope(recipient.id, key, text), None, 1);
 
     assert_eq!(receiving.get("/v1/timeline?wait_ms=10").await.1["entries"], json!([]));
     let submit = build_submit("first");

@@ -31,5 +31,6 @@ mod rollback;
 mod slow_links;
 mod standby_policy;
 pub mod support;
+mod tags;
 mod testbed;
 mod web_push;

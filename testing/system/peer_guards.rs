@@ -13,7 +13,7 @@ use crate::support::{
 };
 
 fn build_delivery(envelope: &Envelope) -> FlowOperation {
-    FlowOperation::Deliver { envelope: envelope.clone(), previous_key: None }
+    FlowOperation::new_deliver(envelope.clone(), None)
 }
 
 #[tokio::test]

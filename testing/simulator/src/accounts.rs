@@ -82,7 +82,7 @@ fn discarded_sent_copy_is_not_reported_as_delivered() {
         let key = MessageKey::new(START_TIME, [index; 10]);
         let mut envelope = create_envelope(flow, key, 0);
         envelope.message.ciphertext = [&[3], &ACCOUNT.0[..]].concat().into();
-        let submit = Submit { envelope, after: None, incarnation: 1 };
+        let submit = Submit::new(envelope, None, 1);
         pair.send_request(ACCOUNT, 0, AccountRequest::Submit(submit));
         pair.get_status(ACCOUNT, key)
     });
@@ -100,7 +100,7 @@ fn sent_copy_without_space_is_delivered_or_expired() {
     for key in [1, 2, 3].map(|index| MessageKey::new(START_TIME, [index; 10])) {
         let mut envelope = create_envelope(flow, key, 0);
         envelope.message.ciphertext = [&[3], &ACCOUNT.0[..]].concat().into();
-        let submit = Submit { envelope, after: None, incarnation: 1 };
+        let submit = Submit::new(envelope, None, 1);
         pair.send_request(ACCOUNT, 0, AccountRequest::Submit(submit));
         let status = pair.get_status(ACCOUNT, key);
         assert_ne!(status, MessageStatus::Unknown, "known issue: the copy is discarded");

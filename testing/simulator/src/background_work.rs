@@ -198,7 +198,7 @@ fn lookup_that_always_outlasts_its_timeout_still_routes_the_message() {
     let (sender, recipient) = (create_account_id(0), create_remote_account(0));
     let flow = FlowId { sender, device: create_device_id(0), recipient };
     let envelope = create_envelope(flow, MessageKey::new(START_TIME, [0; 10]), 0);
-    let request = AccountRequest::Submit(Submit { envelope, after: None, incarnation: 1 });
+    let request = AccountRequest::Submit(Submit::new(envelope, None, 1));
     let submit = Input::Request { request_id: 0, account: sender, device: flow.device, request };
     let result = LookupResult::Found(relay.get_remote_route(recipient));
     let (node, mut batch) = (&mut relay.node, Batch::default());
@@ -225,7 +225,7 @@ fn untrusted_clock_does_not_delay_a_retirement() {
     let sender = create_remote_account(0);
     let flow = FlowId { sender, device: create_device_id(0), recipient: create_account_id(0) };
     let envelope = create_envelope(flow, MessageKey::new(START_TIME, [0; 10]), 0);
-    let operation = FlowOperation::Deliver { envelope, previous_key: None };
+    let operation = FlowOperation::new_deliver(envelope, None);
     relay.run_until_idle([relay.create_flow_request(sender, operation)]);
     relay.node.runtime.is_clock_trusted = true;
     relay.are_peers_answering = true;
@@ -303,8 +303,7 @@ impl ScriptedRelay {
         let mut key_suffix = [0; 10];
         key_suffix[6..].copy_from_slice(&recipient_index.to_be_bytes());
         let key = MessageKey::new(self.node.runtime.now - key_age, key_suffix);
-        let submit =
-            Submit { envelope: create_envelope(flow, key, 0), after: None, incarnation: 1 };
+        let submit = Submit::new(create_envelope(flow, key, 0), None, 1);
         let request = AccountRequest::Submit(submit);
         self.run_until_idle([Input::Request {
             request_id: 0,
@@ -318,7 +317,7 @@ impl ScriptedRelay {
         let sender = create_remote_account(sender_index);
         let flow = FlowId { sender, device: create_device_id(0), recipient: create_account_id(0) };
         let envelope = create_envelope(flow, MessageKey::new(self.node.runtime.now, [0; 10]), 0);
-        let operation = FlowOperation::Deliver { envelope, previous_key: None };
+        let operation = FlowOperation::new_deliver(envelope, None);
         self.run_until_idle([self.create_flow_request(sender, operation)]);
     }
 

@@ -2,8 +2,8 @@
 
 use vireo_protocol::{
     AccountId, AccountRequest, CommittedRoute, Device, DeviceId, DeviceList, EncryptionKey,
-    Envelope, FlowId, InitialState, Message, MessageKey, Placement, PreferredHome, RelayId, Route,
-    Signature, Signed, StandbyPolicy, Timestamp,
+    Envelope, Extensions, FlowId, InitialState, Message, MessageKey, Placement, PreferredHome,
+    RelayId, Route, Signature, Signed, StandbyPolicy, Submit, SubmitExtension, Tag, Timestamp,
 };
 
 /// The wall-clock time at which every run starts.
@@ -66,6 +66,23 @@ pub fn create_envelope(flow: FlowId, key: MessageKey, content: u8) -> Envelope {
 
 pub fn has_valid_signature(envelope: &Envelope) -> bool {
     envelope.signature == SIGNATURE
+}
+
+/// Creates a request whose device has tagged an invalid signature, for its home and for `tagged_relay`.
+pub fn create_invalid_submit(
+    flow: FlowId,
+    key: MessageKey,
+    incarnation: u64,
+    tagged_relay: RelayId,
+) -> Submit {
+    let envelope = Envelope { signature: Signature([1; 64]), ..create_envelope(flow, key, 0) };
+    let extensions = Extensions(vec![SubmitExtension::RecipientTag(create_tag(tagged_relay))]);
+    Submit { envelope, after: None, incarnation, extensions }
+}
+
+/// Returns the tag that is valid at `relay`, for any envelope.
+pub fn create_tag(relay: RelayId) -> Tag {
+    Tag([relay.0[0]; 16])
 }
 
 pub fn create_move(route: Route) -> Placement {

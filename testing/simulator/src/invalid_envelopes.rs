@@ -8,8 +8,8 @@ use vireo_protocol::{
     KeyQuery, MessageKey, MessageStatus, PeerMessage, Signature, Submit, Verdict,
 };
 
-use crate::fixtures::{create_device_id, create_envelope, create_relay_id, has_valid_signature};
-use crate::relay_pair::{ACCOUNTS, RelayPair};
+use crate::fixtures::*;
+use crate::relay_pair::{ACCOUNTS, DELIVERY_WINDOW, RelayPair};
 
 #[test]
 fn only_invalid_envelopes_expire_and_none_is_transmitted_after_the_first_refusal() {
@@ -59,7 +59,7 @@ fn last_envelope_of_a_flow_expires_without_the_directory_or_a_cached_route() {
     let key = MessageKey::new(pair.nodes[0].runtime.now, [1; 10]);
     let mut envelope = create_envelope(flow, key, 0);
     envelope.signature = Signature([1; 64]);
-    let submit = Submit { envelope, after: None, incarnation: 1 };
+    let submit = Submit::new(envelope, None, 1);
     pair.send_request(flow.sender, 0, AccountRequest::Submit(submit));
     assert_status(&mut pair, key, MessageStatus::Expired(ExpiryReason::InvalidSignature));
     let query = KeyQuery { account: AccountId([9; 32]), claim_devices: Vec::new() };
@@ -72,6 +72,54 @@ fn last_envelope_of_a_flow_expires_without_the_directory_or_a_cached_route() {
     pair.nodes[0].shared.link_states.clear();
     pair.run_for(Duration::from_secs(1));
     assert_status(&mut pair, keys[0], MessageStatus::Expired(ExpiryReason::InvalidSignature));
+}
+
+#[test]
+fn tag_survives_a_restart_and_gets_an_invalid_envelope_delivered() {
+    let (mut pair, key) = queue_tagged_message(1);
+    pair.nodes[0].disk.sync();
+    pair.nodes[0].restart_process(1);
+    pair.run_for(Duration::from_secs(3));
+    assert_status(&mut pair, key, MessageStatus::Delivered);
+}
+
+#[test]
+fn refused_envelope_with_a_tag_expires_at_its_deadline() {
+    let (mut pair, key) = queue_tagged_message(0);
+    pair.run_for(Duration::from_secs(10));
+    assert_status(&mut pair, key, MessageStatus::Pending);
+    pair.run_for(DELIVERY_WINDOW + Duration::from_secs(30));
+    assert_status(&mut pair, key, MessageStatus::Expired(ExpiryReason::Deadline));
+}
+
+#[test]
+fn refused_envelope_with_a_tag_moves_only_to_version_4_and_then_expires() {
+    for old_relay in [Some(create_relay_id(1)), None] {
+        let (mut pair, key) = queue_tagged_message(0);
+        pair.run_for(Duration::from_secs(3));
+        pair.nodes[0].shared.old_relay = old_relay;
+        assert_eq!(pair.move_account(ACCOUNTS[0], |_| {}), old_relay.is_none());
+        pair.run_for(Duration::from_secs(3));
+        let expected = match old_relay {
+            Some(_) => MessageStatus::Pending,
+            None => MessageStatus::Expired(ExpiryReason::InvalidSignature),
+        };
+        assert_eq!(pair.get_status(ACCOUNTS[0], key), expected);
+    }
+}
+
+/// Saves an invalid envelope for an account of relay 1, with a tag for the relay `tagged_index`.
+fn queue_tagged_message(tagged_index: usize) -> (RelayPair, MessageKey) {
+    let (mut pair, [sender, recipient, _]) = (RelayPair::new(), ACCOUNTS);
+    assert!(pair.move_account(recipient, |_| {}));
+    pair.nodes[0].shared.link_states.insert(create_relay_id(1), LinkState::Connecting);
+    let flow = FlowId { sender, device: create_device_id(0), recipient };
+    let key = MessageKey::new(pair.nodes[0].runtime.now, [0; 10]);
+    let submit = create_invalid_submit(flow, key, 1, create_relay_id(tagged_index));
+    pair.send_request(sender, 0, AccountRequest::Submit(submit));
+    pair.nodes[0].shared.link_states.clear();
+    pair.deliver_input(0, None, |_| {});
+    (pair, key)
 }
 
 /// Saves one message for each element of `validities` while the link is not up, and then raises it.
@@ -89,7 +137,7 @@ fn queue_messages(validities: &[bool]) -> (RelayPair, Vec<MessageKey>) {
         if !is_valid {
             envelope.signature = Signature([1; 64]);
         }
-        let submit = Submit { envelope, after: None, incarnation: 1 };
+        let submit = Submit::new(envelope, None, 1);
         pair.send_request(sender, 0, AccountRequest::Submit(submit));
         keys.push(key);
     }

@@ -97,7 +97,7 @@ fn move_of_an_account_that_grows_by_over_a_chunk_in_each_round_trip_ends() {
                 let key = MessageKey::new(pair.nodes[0].runtime.now, [index; 10]);
                 let mut envelope = create_envelope(flow, key, 0);
                 envelope.message.ciphertext = vec![0; 5000].into();
-                let submit = Submit { envelope, after: None, incarnation: 1 };
+                let submit = Submit::new(envelope, None, 1);
                 pair.send_request(flow.sender, 0, AccountRequest::Submit(submit));
             }
             let arrivals = if step < 5 { Vec::new() } else { std::mem::take(&mut delayed) };
@@ -165,7 +165,7 @@ fn copy_that_fills_the_disk_backs_off_exponentially() {
     for index in 0..12 {
         let mut envelope = create_envelope(flow, MessageKey::new(START_TIME, [index; 10]), 0);
         envelope.message.ciphertext = vec![0; 256 << 10].into();
-        let submit = Submit { envelope, after: None, incarnation: 1 };
+        let submit = Submit::new(envelope, None, 1);
         pair.send_request(flow.sender, 0, AccountRequest::Submit(submit));
     }
     pair.nodes[0].runtime.has_lease = false;

@@ -18,7 +18,7 @@ use vireo_state::{Keyspace, MemoryState};
 
 use crate::damage::{CacheMisses, DamagedState, KeyRange};
 use crate::fixtures::{
-    START_TIME, create_device_id, has_valid_signature, is_relay_id, sign_record,
+    START_TIME, create_device_id, create_tag, has_valid_signature, is_relay_id, sign_record,
 };
 
 /// How often each rule has fired, by discriminant.
@@ -49,8 +49,8 @@ pub struct SharedState {
     pub paused_peer: Option<RelayId>,
     /// The production links of a seeded run.
     pub links: BTreeMap<RelayId, Link>,
-    /// The protocol version of every link.
-    pub protocol_version: u32,
+    /// The relay that has protocol version 3, and so ignores tags.
+    pub old_relay: Option<RelayId>,
     pub decommissioned_relay: Option<RelayId>,
     pub claim_delay: Duration,
     pub clock_lead: Duration,
@@ -132,7 +132,7 @@ impl Node {
             reachability: Reachability::Reachable,
             link_states: BTreeMap::new(),
             paused_peer: None,
-            protocol_version: vireo_protocol::PROTOCOL_VERSION,
+            old_relay: None,
             decommissioned_relay: None,
             claim_delay: Duration::ZERO,
             clock_lead: Duration::ZERO,
@@ -167,8 +167,10 @@ impl Node {
 
     pub fn handle_input(&mut self, input: &Input, batch: &mut Batch) {
         if let Input::Peer { message: PeerMessage::FlowRequest(request), .. } = input
-            && let FlowOperation::Deliver { envelope, .. } = &request.operation
+            && let FlowOperation::Deliver { envelope, extensions, .. } = &request.operation
             && !has_valid_signature(envelope)
+            && (extensions.get_tag() != Some(create_tag(self.config.relay))
+                || self.shared.old_relay == Some(self.config.relay))
         {
             let refusal = input.create_refusal(InvalidSignature { domain: "envelope" }.into());
             let create_effect = |output| Effect { output, request: None, has_failed_read: false };
@@ -411,8 +413,8 @@ impl Host for NodeHost<'_> {
         self.shared.links.get(&peer).map_or(scripted_state, Link::get_state)
     }
 
-    fn get_protocol_version(&mut self, _peer: RelayId) -> u32 {
-        self.shared.protocol_version
+    fn get_protocol_version(&mut self, peer: RelayId) -> u32 {
+        if self.shared.old_relay == Some(peer) { 3 } else { vireo_protocol::PROTOCOL_VERSION }
     }
 
     fn get_transit_time(&mut self, peer: RelayId) -> Duration {

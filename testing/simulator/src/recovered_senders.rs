@@ -174,7 +174,7 @@ fn submit_after_an_impossible_key_reveals_the_last_key_within_the_recovery_bound
     let flow = FlowId { sender, device: create_device_id(0), recipient };
     for key in [create_key(1001), MessageKey::new(START_TIME - DELIVERY_WINDOW, [0; 10])] {
         let envelope = create_envelope(flow, key, 0);
-        let submit = Submit { envelope, after: Some(MessageKey::MAX), incarnation: 2 };
+        let submit = Submit::new(envelope, Some(MessageKey::MAX), 2);
         pair.send_request(sender, 0, AccountRequest::Submit(submit));
         assert_eq!(pair.last_error.take().unwrap().code, ErrorCode::KeyOutOfOrder);
     }

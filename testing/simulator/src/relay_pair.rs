@@ -56,7 +56,7 @@ impl RelayPair {
         self.send_request(
             sender,
             0,
-            AccountRequest::Submit(Submit { envelope, after: None, incarnation }),
+            AccountRequest::Submit(Submit::new(envelope, None, incarnation)),
         );
     }
 

@@ -143,10 +143,7 @@ impl RecipientHome {
             incarnation: 1,
             attempt: 0,
             backlog: false,
-            operation: FlowOperation::Deliver {
-                envelope,
-                previous_key: previous_index.map(create_key),
-            },
+            operation: FlowOperation::new_deliver(envelope, previous_index.map(create_key)),
         });
         self.run_node(Some(Input::Peer { peer: route.home, message }));
     }

@@ -72,7 +72,7 @@ fn devices_of_one_sender_have_one_share_of_the_disk() {
 
     let flow = FlowId { sender, device: create_device_id(1), recipient: RECIPIENT };
     let key = MessageKey::new(START_TIME, [99; 10]);
-    let submit = Submit { envelope: create_envelope(flow, key, 0), after: None, incarnation: 1 };
+    let submit = Submit::new(create_envelope(flow, key, 0), None, 1);
     pair.send_request(sender, 1, AccountRequest::Submit(submit));
     assert_eq!(pair.get_status(sender, key), Pending);
 }
@@ -110,8 +110,7 @@ fn read_entries_hold_no_share_of_the_disk_and_stay_for_an_idle_device() {
 
         let flow = FlowId { sender, device: create_device_id(1), recipient: RECIPIENT };
         let key = MessageKey::new(START_TIME, [99; 10]);
-        let submit =
-            Submit { envelope: create_envelope(flow, key, 0), after: None, incarnation: 1 };
+        let submit = Submit::new(create_envelope(flow, key, 0), None, 1);
         pair.send_request(sender, 1, AccountRequest::Submit(submit));
         assert_eq!(pair.get_status(sender, key), Delivered);
     }
@@ -186,7 +185,7 @@ fn offered_accounts_are_copied_together_only_if_all_fit() {
                 let mut envelope =
                     create_envelope(flow, MessageKey::new(START_TIME, [index; 10]), 0);
                 envelope.message.ciphertext = vec![0; 250_000].into();
-                let submit = Submit { envelope, after: None, incarnation: 1 };
+                let submit = Submit::new(envelope, None, 1);
                 pair.send_request(account, 0, AccountRequest::Submit(submit));
             }
             pair.send_request(account, 0, create_policy_request(pair.get_route(account)));
@@ -263,7 +262,7 @@ fn send_messages(
         let key = MessageKey::new(START_TIME, [index; 10]);
         let mut envelope = create_envelope(flow, key, 0);
         envelope.message.ciphertext = vec![0; byte_count].into();
-        let submit = Submit { envelope, after: None, incarnation: 1 };
+        let submit = Submit::new(envelope, None, 1);
         pair.send_request(sender, 0, AccountRequest::Submit(submit));
         key
     };

@@ -69,7 +69,7 @@ fn skip_two_messages() -> (RelayPair, [MessageKey; 3]) {
         incarnation: 1,
         attempt: 0,
         backlog: false,
-        operation: FlowOperation::Deliver { envelope, previous_key: None },
+        operation: FlowOperation::new_deliver(envelope, None),
     });
     pair.deliver_input(0, Some(Input::Peer { peer: home, message }), |_| {});
     (pair, keys)

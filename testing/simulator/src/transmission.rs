@@ -108,8 +108,7 @@ fn flows_to_moving_accounts_do_not_block_the_scan_of_their_peer() {
             AccountId([index.to_be_bytes(), [0xff; 2]].concat().repeat(8).try_into().unwrap());
         let flow = FlowId { sender: SENDER, device: create_device_id(0), recipient };
         let key = MessageKey::new(START_TIME + Duration::from_millis(index.into()), [0; 10]);
-        let submit =
-            Submit { envelope: create_envelope(flow, key, 0), after: None, incarnation: 1 };
+        let submit = Submit::new(create_envelope(flow, key, 0), None, 1);
         let input = Input::Request {
             request_id: 0,
             account: SENDER,

@@ -10,6 +10,8 @@ const ONE_MESSAGE: Bounds = Bounds {
     outdated_routes: false,
     block_change_count: 0,
     skip_count: 0,
+    invalid_message_count: 0,
+    old_relay: false,
     sender_offer_count: 0,
     recipient_offer_count: 0,
     closing_count: 0,
@@ -90,6 +92,43 @@ fn mutants_have_counterexamples() {
         ),
     ] {
         assert!(check_model(bounds, Some(mutant)).counterexample.is_some(), "{mutant}");
+    }
+}
+
+#[test]
+#[cfg(debug_assertions)]
+fn outcome_is_true_although_a_device_tags_an_invalid_signature() {
+    use vireo_core::Mutant;
+    let invalid = Bounds { invalid_message_count: 1, ..ONE_MESSAGE };
+    let with_old_relay = Bounds { old_relay: true, ..invalid };
+    let sender_move = Bounds { sender_move_count: 1, ..with_old_relay };
+    let return_of_recipient = Bounds { recipient_move_count: 2, fault_count: 1, ..invalid };
+    for bounds in [
+        Bounds { message_count: 2, invalid_message_count: 2, ..invalid },
+        Bounds { tick_count: 1, ..sender_move },
+        Bounds { fault_count: 1, ..sender_move },
+        Bounds { recipient_move_count: 1, ..sender_move },
+        Bounds { recipient_move_count: 1, fault_count: 1, ..with_old_relay },
+        Bounds { recipient_move_count: 1, tick_count: 1, ..with_old_relay },
+        Bounds { sender_move_count: 2, ..invalid },
+        return_of_recipient,
+        Bounds { tick_count: 2, ..invalid },
+        Bounds { recovery_count: 1, ..invalid },
+    ] {
+        let result = check_model(bounds, None);
+        println!("{bounds:?}: {} states", result.state_count);
+        assert_eq!(result.counterexample, None, "{bounds:?}");
+        assert!(result.can_complete, "{bounds:?}");
+    }
+    for (mutant, bounds) in [
+        (Mutant::ExpireRefusedEnvelope, sender_move),
+        (Mutant::ExpireAppendedEnvelope, sender_move),
+        (Mutant::ExportInvalidEnvelope, sender_move),
+        (Mutant::ExpireTaggedEnvelope, return_of_recipient),
+    ] {
+        let property =
+            check_model(bounds, Some(mutant)).counterexample.map(|found| found.0.property);
+        assert_eq!(property, Some(Property::ExactlyOnce), "{mutant}");
     }
 }
 

@@ -25,8 +25,7 @@ fn every_mutant_is_caught() {
     use Property::{
         AccountControl, ExactlyOnce, Idempotency, Liveness, LosslessMove, Order, SingleHome,
     };
-    // Only the model has a home that skips a message.
-    for &mutant in Mutant::ALL.iter().filter(|mutant| !Mutant::NEEDING_SKIPS.contains(mutant)) {
+    for &mutant in Mutant::ALL.iter().filter(|mutant| !Mutant::NEEDING_MODEL.contains(mutant)) {
         let expected_properties: &[Property] = match mutant {
             Mutant::UnfenceOnTimeout
             | Mutant::BarrierOvertakesClaims

@@ -93,11 +93,8 @@ async fn http_client_sends_and_reads_240_kb_at_32_kbit_s() {
     let api = HttpClient::new(relay).log_in(federation.client.id(), &account).await;
     let key = MessageKey::new(Timestamp::now(), [0; 10]);
     let envelope = account.sign_envelope(account.id, key, &"x".repeat(240_000));
-    let submit = api.build_request(Method::POST, "/v1/messages").json(&Submit {
-        envelope,
-        after: None,
-        incarnation: 1,
-    });
+    let submit =
+        api.build_request(Method::POST, "/v1/messages").json(&Submit::new(envelope, None, 1));
     assert_eq!(client.execute(submit.build().unwrap()).await.unwrap().status(), 200);
     let read = api.build_request(Method::GET, "/v1/timeline?wait_ms=9000").build().unwrap();
     assert!(client.execute(read).await.unwrap().bytes().await.unwrap().len() > 320_000);

@@ -164,11 +164,7 @@ impl RawSocket {
 }
 
 fn build_submit_request(envelope: &Envelope) -> Request {
-    Request::Account(AccountRequest::Submit(Submit {
-        envelope: envelope.clone(),
-        after: None,
-        incarnation: 1,
-    }))
+    Request::Account(AccountRequest::Submit(Submit::new(envelope.clone(), None, 1)))
 }
 
 async fn read_frame(stream: &mut Stream) -> Option<RelayFrame> {

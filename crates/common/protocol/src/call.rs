@@ -1,10 +1,10 @@
 //! The requests of a device, each paired with the type of its result.
 
 use crate::{
-    AccountInfo, AccountRequest, AccountResponse, ApiError, ErrorCode, InitialSettings, KeyBundle,
-    KeyQuery, Login, MessageKey, MessageStatus, MoveOrRecover, Placement, PlacementStatus,
-    ReadTimeline, RelayDescriptor, RelayId, Request, Response, SettingsPage, SettingsQuery, Signed,
-    StandbyPolicy, Submit, TimelinePage, Timestamp,
+    AccountId, AccountInfo, AccountRequest, AccountResponse, ApiError, DeviceId, EncryptedTagKey,
+    ErrorCode, InitialSettings, KeyBundle, KeyQuery, Login, MessageKey, MessageStatus,
+    MoveOrRecover, Placement, PlacementStatus, ReadTimeline, RelayDescriptor, RelayId, Request,
+    Response, SettingsPage, SettingsQuery, Signed, StandbyPolicy, Submit, TimelinePage, Timestamp,
 };
 
 /// A request whose response holds an `Output`.
@@ -93,6 +93,14 @@ pub fn get_keys(query: KeyQuery) -> Call<KeyBundle> {
     Call { request: Request::GetKeys(query), parse_response: Response::into_keys }
 }
 
+/// [`Request::GetTagKey`].
+pub fn get_tag_key(device: DeviceId, recipient: Option<AccountId>) -> Call<EncryptedTagKey> {
+    Call {
+        request: Request::GetTagKey { device, recipient },
+        parse_response: Response::into_tag_key,
+    }
+}
+
 /// [`Request::Place`].
 pub fn place_account(placement: Placement, invite: Option<String>) -> Call<PlacementStatus> {
     Call { request: Request::Place { placement, invite }, parse_response: Response::into_placement }
@@ -169,5 +177,6 @@ define_parsers! {
     }
     into_keys -> KeyBundle { "Keys", Self::Account(AccountResponse::Keys(bundle)) => bundle }
     into_relays -> Vec<Signed<RelayDescriptor>> { "Relays", Self::Relays(relays) => relays }
+    into_tag_key -> EncryptedTagKey { "TagKey", Self::TagKey(key) => key }
     into_time -> Timestamp { "Time", Self::Time(time) => time }
 }

@@ -4,9 +4,9 @@ use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
 use crate::{
-    AccountId, Blob, CommittedRoute, DeviceList, Envelope, InitialSettings, KeyBundle, MessageKey,
-    MessageStatus, Prekey, RelayId, Route, SettingsPage, SettingsQuery, SignatureChecks, Signed,
-    StandbyPolicy, TimelinePage, Verify,
+    AccountId, Blob, CommittedRoute, DeviceList, Envelope, Extensions, InitialSettings, KeyBundle,
+    MessageKey, MessageStatus, Prekey, RelayId, Route, SettingsPage, SettingsQuery,
+    SignatureChecks, Signed, StandbyPolicy, Tag, TimelinePage, Verify,
 };
 
 /// A request of a logged-in device to its account's home.
@@ -55,7 +55,9 @@ pub enum AccountRequest {
 impl Verify for AccountRequest {
     fn add_checks(&self, checks: &mut SignatureChecks<'_>) {
         match self {
-            Self::Submit(submit) => submit.envelope.add_checks(checks),
+            Self::Submit(submit) => {
+                checks.add_tagged_envelope(&submit.envelope, submit.get_home_tag())
+            }
             Self::SetDevices(devices) => devices.add_checks(checks),
             Self::SetStandbyRoutes(routes) => routes.add_checks(checks),
             Self::SetStandbyPolicy(policy) => {
@@ -87,6 +89,43 @@ pub struct Submit {
     pub after: Option<MessageKey>,
     /// The sending account's incarnation at the first attempt with this key.
     pub incarnation: u64,
+    /// Needs protocol version 4.
+    #[serde(default, skip_serializing_if = "<[_]>::is_empty")]
+    #[schema(ignore)]
+    #[schema(value_type = Object)]
+    pub extensions: Extensions<SubmitExtension>,
+}
+
+impl Submit {
+    /// Creates a request without extensions.
+    pub fn new(envelope: Envelope, after: Option<MessageKey>, incarnation: u64) -> Self {
+        Self { envelope, after, incarnation, extensions: Extensions::default() }
+    }
+
+    /// Returns the tag for the sender's home.
+    pub fn get_home_tag(&self) -> Option<Tag> {
+        self.extensions.iter().find_map(|extension| match *extension {
+            SubmitExtension::HomeTag(tag) => Some(tag),
+            _ => None,
+        })
+    }
+
+    /// Returns the tag for the recipient's home.
+    pub fn get_recipient_tag(&self) -> Option<Tag> {
+        self.extensions.iter().find_map(|extension| match *extension {
+            SubmitExtension::RecipientTag(tag) => Some(tag),
+            _ => None,
+        })
+    }
+}
+
+/// The optional fields of a [`Submit`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum SubmitExtension {
+    /// The envelope's tag for the sender's home.
+    HomeTag(Tag),
+    /// Its tag for the recipient's home.
+    RecipientTag(Tag),
 }
 
 /// A position in a timeline; position 0 precedes the first entry.

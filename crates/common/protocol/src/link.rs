@@ -2,7 +2,10 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{ApiError, KeyBundle, KeyQuery, PeerMessage, Receipt, Signed};
+use crate::{
+    ApiError, DeviceId, EncryptedTagKey, FlowOperation, KeyBundle, KeyQuery, PeerMessage, Receipt,
+    Signed,
+};
 
 /// The ALPN name of peer links. It has no version, so that relays of any two versions exchange
 /// `Hello` and can both report what they lack.
@@ -45,6 +48,26 @@ pub enum LinkFrame {
     AlreadyConnected,
     /// Tells the operator of the other side why an `OfferMove` starts no move.
     OfferRefused(OfferRefusal),
+    /// Asks for the other side's tag key for a device. Needs protocol version 4.
+    TagKeyRequest(u64, DeviceId),
+    /// Answers the `TagKeyRequest` with the same id; none if the device's id is no usable public key.
+    TagKeyResponse(u64, Option<EncryptedTagKey>),
+}
+
+impl LinkFrame {
+    /// Returns the frame's form in protocol version 3, if it has one.
+    pub fn into_version_3(mut self) -> Option<Self> {
+        match &mut self {
+            Self::TagKeyRequest(..) | Self::TagKeyResponse(..) => return None,
+            Self::Message(PeerMessage::FlowRequest(request)) => {
+                if let FlowOperation::Deliver { extensions, .. } = &mut request.operation {
+                    extensions.0.clear();
+                }
+            }
+            _ => {}
+        }
+        Some(self)
+    }
 }
 
 /// Why a relay accepts no offered account.

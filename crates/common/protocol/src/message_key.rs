@@ -37,6 +37,15 @@ impl MessageKey {
         Self::new(Timestamp(0), bytes)
     }
 
+    /// Builds the key of the probe with which the sender's home of `rank` excludes its former homes.
+    pub fn new_fence_probe(rank: crate::RouteRank) -> Self {
+        // The version and the variant of a UUID replace the high bits of bytes 0 and 2.
+        let [high_byte, low_bytes @ ..] = u64::from(rank).to_be_bytes();
+        let mut bytes = [1, high_byte, 0, 0, 0, 0, 0, 0, 0, 0];
+        bytes[3..].copy_from_slice(&low_bytes);
+        Self::new(Timestamp(0), bytes)
+    }
+
     /// Returns whether the key has the timestamp of [`Self::new_probe`], and so is always overdue.
     pub fn is_probe(self) -> bool {
         self.timestamp() == Timestamp(0)

@@ -3,8 +3,8 @@
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    AccountId, Blob, CommittedRoute, Digest, Envelope, ExpiryReason, FlowId, MessageKey, RelayId,
-    Route, RouteRank, Signable, SignatureChecks, Signed, Verify,
+    AccountId, Blob, CommittedRoute, Digest, Envelope, ExpiryReason, Extensions, FlowId,
+    MessageKey, RelayId, Route, RouteRank, Signable, SignatureChecks, Signed, Tag, Verify,
 };
 
 /// A message from one relay to another, on a link that authenticates both.
@@ -72,8 +72,8 @@ impl Verify for PeerMessage {
         match self {
             Self::FlowRequest(request) => {
                 checks.add_route_evidence(&request.sender_route);
-                if let FlowOperation::Deliver { envelope, .. } = &request.operation {
-                    envelope.add_checks(checks);
+                if let FlowOperation::Deliver { envelope, extensions, .. } = &request.operation {
+                    checks.add_tagged_envelope(envelope, extensions.get_tag());
                 }
             }
             Self::FlowReply(FlowReply { verdict: Verdict::Moved(route), .. }) => {
@@ -135,6 +135,8 @@ pub enum FlowOperation {
         envelope: Envelope,
         /// The key of the flow's preceding unresolved message, if any.
         previous_key: Option<MessageKey>,
+        /// Omitted on a link of protocol version 3.
+        extensions: Extensions<DeliverExtension>,
     },
     /// Forbids appending any further message up to an overdue key.
     Cancel {
@@ -150,6 +152,27 @@ pub enum FlowOperation {
         /// The `highest_key` of the `Retire`.
         key: MessageKey,
     },
+}
+
+impl FlowOperation {
+    /// Creates a `Deliver` without extensions.
+    pub fn new_deliver(envelope: Envelope, previous_key: Option<MessageKey>) -> Self {
+        Self::Deliver { envelope, previous_key, extensions: Extensions::default() }
+    }
+}
+
+/// The optional fields of a [`FlowOperation::Deliver`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum DeliverExtension {
+    /// The envelope's tag for the recipient's home, as its device has submitted it.
+    Tag(Tag),
+}
+
+impl Extensions<DeliverExtension> {
+    /// Returns the envelope's tag.
+    pub fn get_tag(&self) -> Option<Tag> {
+        self.first().map(|&DeliverExtension::Tag(tag)| tag)
+    }
 }
 
 /// The answer to a [`FlowRequest`].

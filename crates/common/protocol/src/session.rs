@@ -7,10 +7,10 @@ use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
 use crate::{
-    AccountId, AccountRequest, AccountResponse, ApiError, Cursor, DeviceId, ErrorCode,
-    FederationInfo, InitialSettings, KeyQuery, MIN_PROTOCOL_VERSION, MessageKey, MessageStatus,
-    MoveOrRecover, Nonce, PROTOCOL_VERSION, Placement, Receipt, RelayDescriptor, RelayId, Signable,
-    Signed, TimelineEntry, Timestamp,
+    AccountId, AccountRequest, AccountResponse, ApiError, Cursor, DeviceId, EncryptedTagKey,
+    ErrorCode, FederationInfo, InitialSettings, KeyQuery, MIN_PROTOCOL_VERSION, MessageKey,
+    MessageStatus, MoveOrRecover, Nonce, PROTOCOL_VERSION, Placement, Receipt, RelayDescriptor,
+    RelayId, Signable, Signed, TimelineEntry, Timestamp,
 };
 
 /// A frame from a device.
@@ -70,6 +70,13 @@ pub enum Request {
     /// at 0. Unless it is 0, a successful response to [`NOTIFICATION_REQUEST_ID`] waits for the next
     /// frame, ping or pong. Needs a login. Answered with `Account(Done)`.
     SetNotificationDelay(u32),
+    /// Gets a device's tag key. Needs protocol version 4. Answered with `TagKey`.
+    GetTagKey {
+        /// The device.
+        device: DeviceId,
+        /// The account whose home is to issue the key, which needs a login; none for this relay.
+        recipient: Option<AccountId>,
+    },
 }
 
 /// The id of any number of requests whose responses the device does not wait for.
@@ -95,6 +102,8 @@ pub enum Response {
     Relays(Vec<Signed<RelayDescriptor>>),
     /// The time on the relay's clock.
     Time(Timestamp),
+    /// A device's key for the tags of its envelopes.
+    TagKey(EncryptedTagKey),
 }
 
 /// A frame from a relay.

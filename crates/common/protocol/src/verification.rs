@@ -7,7 +7,7 @@ use ed25519_zebra::batch;
 use serde::Serialize;
 
 use crate::signing::encode_signed_bytes;
-use crate::{CommittedRoute, FederationId, Route, Signature, has_small_order};
+use crate::{CommittedRoute, Envelope, FederationId, Route, Signature, Tag, has_small_order};
 
 /// A value that contains signatures.
 pub trait Verify {
@@ -50,7 +50,18 @@ pub fn verify_batch<T: Verify>(
     values: Vec<T>,
     is_known_route: &dyn Fn(&Route) -> bool,
 ) -> Vec<Result<Verified<T>, (T, InvalidSignature)>> {
+    verify_tagged_batch(federation, values, is_known_route, &|_, _| false)
+}
+
+/// Like [`verify_batch`], but an envelope whose tag satisfies `is_tag_valid` needs no valid signature.
+pub fn verify_tagged_batch<T: Verify>(
+    federation: FederationId,
+    values: Vec<T>,
+    is_known_route: &dyn Fn(&Route) -> bool,
+    is_tag_valid: &dyn Fn(&Envelope, Tag) -> bool,
+) -> Vec<Result<Verified<T>, (T, InvalidSignature)>> {
     let mut checks = SignatureChecks {
+        is_tag_valid,
         federation,
         is_known_route,
         items: Vec::new(),
@@ -76,7 +87,7 @@ pub fn verify_batch<T: Verify>(
     values.into_iter().zip(errors).map(attach_error).collect()
 }
 
-/// A value whose signatures are valid.
+/// A value whose signatures are valid, except that an envelope may have a valid tag instead.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub struct Verified<T>(T);
 
@@ -114,6 +125,7 @@ pub struct InvalidSignature {
 pub struct SignatureChecks<'a> {
     federation: FederationId,
     is_known_route: &'a dyn Fn(&Route) -> bool,
+    is_tag_valid: &'a dyn Fn(&Envelope, Tag) -> bool,
     items: Vec<batch::Item>,
     item_indexes: HashMap<([u8; 32], Signature, Vec<u8>), usize>,
     uses: Vec<SignatureUse>,
@@ -135,6 +147,13 @@ impl SignatureChecks<'_> {
     pub fn add_route_evidence(&mut self, route: &CommittedRoute) {
         if !(self.is_known_route)(route) {
             route.add_checks(self);
+        }
+    }
+
+    /// Adds the signature of `envelope`, unless its device has computed `tag` for this relay.
+    pub(crate) fn add_tagged_envelope(&mut self, envelope: &Envelope, tag: Option<Tag>) {
+        if !tag.is_some_and(|tag| (self.is_tag_valid)(envelope, tag)) {
+            envelope.add_checks(self);
         }
     }
 

@@ -103,10 +103,7 @@ fn add_signed_records(vectors: &mut Vectors) -> Records {
 fn add_peer_messages(vectors: &mut Vectors, records: &Records) {
     let Message { flow, key, .. } = records.envelope.message;
     let operations = [
-        FlowOperation::Deliver {
-            envelope: records.envelope.clone(),
-            previous_key: Some(MessageKey::new(TIME, [0; 10])),
-        },
+        FlowOperation::new_deliver(records.envelope.clone(), Some(MessageKey::new(TIME, [0; 10]))),
         FlowOperation::Cancel { flow, key },
         FlowOperation::ConfirmRetire { flow, key },
     ];
@@ -188,11 +185,7 @@ fn add_session_frames(vectors: &mut Vectors, records: Records) {
     let cursor = Cursor { incarnation: 1, position: 2 };
     for request in [
         Request::Login(records.login),
-        Request::Account(AccountRequest::Submit(Submit {
-            envelope: records.envelope.clone(),
-            after: None,
-            incarnation: 1,
-        })),
+        Request::Account(AccountRequest::Submit(Submit::new(records.envelope.clone(), None, 1))),
         Request::Account(AccountRequest::GetStatus(key)),
         Request::Account(AccountRequest::ReadTimeline(ReadTimeline {
             after: cursor,

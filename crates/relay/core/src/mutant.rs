@@ -31,6 +31,14 @@ pub enum Mutant {
     RetireOnTimer,
     /// The sender's home expires a transmitted message by itself.
     ExpireTransmitted,
+    /// It expires a transmitted envelope with an invalid signature without a probe, as ae6e30d does.
+    ExpireRefusedEnvelope,
+    /// It expires such an envelope although the probe shows that it was appended.
+    ExpireAppendedEnvelope,
+    /// It expires such an envelope although its own copy with a tag may still be appended.
+    ExpireTaggedEnvelope,
+    /// It exports such an envelope to a relay of protocol version 3.
+    ExportInvalidEnvelope,
     /// A recovered sender transmits without a probe.
     NoProbe,
     /// A flow transmits to a destination that may be outdated without a probe.
@@ -66,9 +74,17 @@ pub enum Mutant {
 impl Mutant {
     /// Every mutant.
     pub const ALL: &'static [Self] = Self::VARIANTS;
-    /// The mutants that only a home which skips a message exposes.
-    pub const NEEDING_SKIPS: [Self; 3] =
-        [Self::NoSkippedKeyCheck, Self::CumulativeDelivered, Self::CumulativeCancelled];
+    /// The mutants that only the model exposes, because they need a home that skips a message or a
+    /// device that tags an invalid signature.
+    pub const NEEDING_MODEL: [Self; 7] = [
+        Self::NoSkippedKeyCheck,
+        Self::CumulativeDelivered,
+        Self::CumulativeCancelled,
+        Self::ExpireRefusedEnvelope,
+        Self::ExpireAppendedEnvelope,
+        Self::ExpireTaggedEnvelope,
+        Self::ExportInvalidEnvelope,
+    ];
     /// Whether this build contains the mutants.
     pub const ARE_AVAILABLE: bool = cfg!(debug_assertions);
 

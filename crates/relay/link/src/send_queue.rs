@@ -78,6 +78,7 @@ pub(crate) fn estimate_frame_bytes(frame: &LinkFrame) -> u64 {
         LinkFrame::KeyRequest(..) | LinkFrame::KeyResponse(..) | LinkFrame::OfferRefused(_) => {
             encode(frame).len().max(MESSAGE_HEADER_BYTES)
         }
+        LinkFrame::TagKeyRequest(..) | LinkFrame::TagKeyResponse(..) => MESSAGE_HEADER_BYTES,
         _ => 0,
     }) as u64
 }

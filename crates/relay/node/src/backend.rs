@@ -8,8 +8,8 @@ use futures_util::future::BoxFuture;
 use tokio::time::{Instant, sleep, timeout_at};
 use vireo_core::{Input, RequestId};
 use vireo_protocol::{
-    AccountId, AccountRequest, ApiError, DeviceId, ErrorCode, InitialSettings, KeyBundle, KeyQuery,
-    MoveOrRecover, Placement, Receipt, RelayInfo, Signed, Timestamp,
+    AccountId, AccountRequest, ApiError, DeviceId, EncryptedTagKey, ErrorCode, InitialSettings,
+    KeyBundle, KeyQuery, MoveOrRecover, Placement, Receipt, RelayInfo, Signed, Timestamp,
 };
 use vireo_transport::LINK_MONITOR;
 
@@ -111,6 +111,19 @@ impl Backend for Relay {
             // The home checks this too, but only after the query has occupied the peer link.
             query.validate()?;
             self.get_serving_leader()?.get_keys(query).await
+        })
+    }
+
+    fn get_tag_key(
+        &self,
+        device: DeviceId,
+        recipient: Option<AccountId>,
+    ) -> BoxFuture<'_, Result<EncryptedTagKey, ApiError>> {
+        Box::pin(async move {
+            match recipient {
+                Some(recipient) => self.get_serving_leader()?.get_tag_key(device, recipient).await,
+                None => self.issue_tag_key(device),
+            }
         })
     }
 

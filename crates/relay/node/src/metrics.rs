@@ -24,6 +24,8 @@ pub(crate) struct Metrics {
     pub route_lookups: Counter,
     pub overload_refusals: Counter,
     pub damaged_reads: Counter,
+    pub issued_tag_keys: Counter,
+    pub accepted_tags: Counter,
     pub accounts: Gauge,
     pub outbox_messages: Gauge,
     has_statistics: AtomicBool,
@@ -47,6 +49,8 @@ impl Default for Metrics {
             route_lookups: Counter::default(),
             overload_refusals: Counter::default(),
             damaged_reads: Counter::default(),
+            issued_tag_keys: Counter::default(),
+            accepted_tags: Counter::default(),
             accounts: Gauge::default(),
             outbox_messages: Gauge::default(),
             redirects: RedirectCounts::default(),
@@ -89,6 +93,10 @@ impl Metrics {
         registry.register("overload_refusals", help, self.overload_refusals.clone());
         let help = "Reads that found damaged data";
         registry.register("damaged_reads", help, self.damaged_reads.clone());
+        let help = "Tag keys issued to devices";
+        registry.register("issued_tag_keys", help, self.issued_tag_keys.clone());
+        let help = "Envelopes that a tag has authenticated in place of their signature";
+        registry.register("accepted_tags", help, self.accepted_tags.clone());
         let help = "Hosted accounts";
         registry.register("accounts", help, self.accounts.clone());
         let help = "Unresolved messages";

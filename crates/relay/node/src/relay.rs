@@ -15,6 +15,7 @@ use vireo_core::SLOT_COUNT;
 use vireo_directory_client::{ClientOptions, DescriptorCache, DirectoryClient};
 use vireo_protocol::{
     ApiError, ErrorCode, FederationId, RelayDescriptor, RelayId, Route, SecretKey, Signed,
+    TagIssuer,
 };
 use vireo_replication::{ExternalLog, Replica, ReplicaOptions};
 use vireo_transport::{Dialer, Identity};
@@ -36,6 +37,7 @@ pub struct Relay {
     /// One for each partition.
     pub(crate) event_loops: EventLoops,
     pub(crate) key: SecretKey,
+    pub(crate) tag_issuer: TagIssuer,
     pub(crate) id: RelayId,
     pub(crate) federation: FederationId,
     pub(crate) replica: Replica,
@@ -98,6 +100,7 @@ impl Relay {
             core_count,
             partition_count,
             event_loops: EventLoops::start(partition_count)?,
+            tag_issuer: TagIssuer::new(federation.id, &key),
             id: key.to_id(),
             federation: federation.id,
             mirroring: Mirroring::start(&config, &key, &replica, &directory, &descriptors)?,

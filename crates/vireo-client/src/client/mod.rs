@@ -32,6 +32,7 @@ use crate::device_changes::{initialize_reports, report_own_change};
 use crate::device_list::list_active_ids;
 use crate::inbox::Inbox;
 use crate::key_fetch::MAX_CONCURRENT_QUERIES;
+use crate::maintenance::tag_keys::load_tag_keys;
 use crate::outbox::{EnqueueRequest, run_outbox};
 use crate::priority_semaphore::PrioritySemaphore;
 use crate::profile::Profile;
@@ -114,6 +115,7 @@ impl Client {
         // An empty request stores the results that the outbox holds.
         self.enqueue(Vec::new()).await?;
         context.erase_expired_messages().await?;
+        context.store_tag_keys().await;
         context.store_location().await
     }
 
@@ -149,16 +151,19 @@ impl Client {
         };
         let federation = location.to_federation(options)?;
         let (account, device_key) = (identity.account, identity.to_device_key());
+        let device = device_key.to_id();
         let initialize = profile.write(move |database| {
             store_initial_home(database, account, location.home)?;
-            initialize_reports(database, account)
+            initialize_reports(database, account)?;
+            load_tag_keys(database, device)
         });
-        initialize.await?;
+        let tag_keys = initialize.await?;
         let (resolution_sender, resolutions) = mpsc::channel(MAX_QUEUED_RESOLUTIONS);
         let config = DeviceConfig {
             receipt: location.receipt,
             last_key: last_key.unwrap_or_default(),
             resolutions: Some(resolution_sender),
+            tag_keys: tag_keys.clone(),
             ..DeviceConfig::new(account, device_key.clone(), location.home, location.route_rank)
         };
         let context = Arc::new(Context {
@@ -178,6 +183,7 @@ impl Client {
             outages: Default::default(),
             review: Review::default(),
             run: Run::generate(),
+            tag_keys,
         });
         let (outbox, requests) = mpsc::unbounded_channel();
         let mut tasks = JoinSet::new();
@@ -188,6 +194,7 @@ impl Client {
         tasks.spawn(context.clone().run_maintenance());
         tasks.spawn(context.clone().run_expiries());
         tasks.spawn(context.clone().run_route_checks());
+        tasks.spawn(context.clone().run_tag_key_storage());
         tasks.spawn(context.clone().run_device_records());
         Ok(Self { context, outbox, inbox: Arc::default(), _tasks: Arc::new(tasks) })
     }

@@ -47,6 +47,8 @@ pub(crate) struct Context {
     pub outages: Outages,
     pub review: Review,
     pub run: Arc<Run>,
+    /// Shared with `session`.
+    pub tag_keys: crate::session::TagKeyCache,
 }
 
 impl Context {

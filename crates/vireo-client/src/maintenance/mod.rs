@@ -8,6 +8,7 @@ pub(crate) mod recorded_devices;
 mod route_check;
 mod settings;
 pub(crate) mod standby;
+pub(crate) mod tag_keys;
 
 use std::sync::Arc;
 use std::time::Duration;

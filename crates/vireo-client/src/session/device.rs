@@ -38,6 +38,8 @@ pub struct DeviceConfig {
     /// Gets the final statuses that the home pushes. Some are lost to a full channel or a
     /// reconnection.
     pub resolutions: Option<mpsc::Sender<(MessageKey, MessageStatus)>>,
+    /// The keys that earlier sessions of the device have fetched. The session adds to them.
+    pub tag_keys: super::TagKeyCache,
 }
 
 impl DeviceConfig {
@@ -50,7 +52,16 @@ impl DeviceConfig {
     ) -> Self {
         let route_rank = route_rank.into();
         let last_key = MessageKey::MIN;
-        Self { account, device_key, home, route_rank, receipt: None, last_key, resolutions: None }
+        Self {
+            account,
+            device_key,
+            home,
+            route_rank,
+            receipt: None,
+            last_key,
+            resolutions: None,
+            tag_keys: Default::default(),
+        }
     }
 }
 
@@ -146,7 +157,8 @@ impl DeviceSession {
             retry_requested: Notify::new(),
             timer: create_timer(federation.options()),
         };
-        let driver = Driver::new(connector, receiver, config.last_key, config.resolutions);
+        let driver =
+            Driver::new(connector, receiver, config.last_key, config.resolutions, config.tag_keys);
         let _driver = AbortOnDropHandle::new(tokio::spawn(driver.run()));
         Self { federation, commands, state, _driver }
     }
@@ -290,7 +302,7 @@ impl DeviceSession {
         envelope: Envelope,
         incarnation: u64,
     ) -> Result<bool> {
-        let submit = Submit { envelope, after: Some(MessageKey::MAX), incarnation };
+        let submit = Submit::new(envelope, Some(MessageKey::MAX), incarnation);
         let call = call::update_account(AccountRequest::Submit(submit));
         match self.attempt_call(call.into()).await {
             Err(Error::Refused(error)) => match error.code {

@@ -96,6 +96,20 @@ impl Federation {
         Ok(self.connect(relay).await?.hello.clock.get_time(boot_time::Instant::now()))
     }
 
+    /// Gets the tag key for the device of `device_key` directly from `relay`, in one attempt.
+    /// Concurrent calls for one relay are pipelined on one connection.
+    #[cfg(feature = "load-driver")]
+    pub async fn fetch_tag_key(
+        &self,
+        relay: RelayId,
+        device_key: &SecretKey,
+    ) -> Result<vireo_protocol::TagKey> {
+        let call = call::get_tag_key(device_key.to_id(), None);
+        let key = self.get_shared_connection(relay).send_request(call).await?;
+        let key = key.decrypt(self.id(), device_key);
+        key.ok_or_else(|| Error::RelayMisbehaved("the tag key names no usable relay id".into()))
+    }
+
     /// Returns the federation's id.
     pub fn id(&self) -> FederationId {
         self.0.info.id

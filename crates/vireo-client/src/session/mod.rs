@@ -21,6 +21,7 @@ mod socket;
 mod stall;
 mod submit_queue;
 mod subscription;
+mod tag_keys;
 #[cfg(feature = "load-driver")]
 mod timeline_reader;
 mod upload_window;
@@ -31,6 +32,8 @@ pub(crate) use federation::{CONNECTION_ROUND_TRIP_COUNT, create_directory_client
 pub use options::SessionOptions;
 pub use relay_url::RelayUrl;
 pub use submit_queue::{Submission, SubmitCallback};
+pub use tag_keys::TagKeyCache;
+pub(crate) use tag_keys::TagKeys;
 #[cfg(feature = "load-driver")]
 pub use timeline_reader::TimelineReader;
 pub use vireo_transport::ProxyRules;

@@ -265,7 +265,7 @@ impl SubmitQueue {
             }
             match submission {
                 Submission::Signed { envelope, incarnation } => {
-                    let submit = Submit { envelope, after: None, incarnation };
+                    let submit = Submit::new(envelope, None, incarnation);
                     self.window.insert(self.next_sequence, (submit, callback, class));
                 }
                 Submission::Unsigned { recipient, ciphertext, key } => {
@@ -280,7 +280,7 @@ impl SubmitQueue {
         }
         let envelopes = Envelope::sign_batch(&messages, signer.federation, signer.device_key);
         for (envelope, (sequence, callback, class)) in envelopes.into_iter().zip(entries) {
-            let submit = Submit { envelope, after: None, incarnation: signer.incarnation };
+            let submit = Submit::new(envelope, None, signer.incarnation);
             self.window.insert(sequence, (submit, callback, class));
         }
     }

@@ -59,11 +59,7 @@ pub async fn measure_operations(cluster: &Cluster) -> Result<()> {
         let submit = async |index: usize| {
             let message =
                 Message { flow, key: keys[index], ciphertext: contents[index].clone().into() };
-            let body = Submit {
-                envelope: Envelope::sign(message, federation.id(), device_key),
-                after: None,
-                incarnation: 1,
-            };
+            let body = Submit::new(Envelope::sign(message, federation.id(), device_key), None, 1);
             fetch_json::<Value>(
                 client.post(get_url(0, "messages")).bearer_auth(&tokens[0]).json(&body),
             )

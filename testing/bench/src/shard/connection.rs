@@ -3,7 +3,7 @@
 use std::sync::{Arc, Weak};
 
 use tokio_util::sync::CancellationToken;
-use vireo_client::session::{DeviceConfig, DeviceSession};
+use vireo_client::session::{DeviceConfig, DeviceSession, TagKeyCache};
 use vireo_protocol::{AccountId, DeviceId, MessageKey, Receipt, RelayId, RouteRank, Signed};
 
 use super::driver::Driver;
@@ -17,6 +17,7 @@ pub struct DeviceState {
     pub connection: Weak<Connection>,
     /// The highest saved key.
     pub last_key: MessageKey,
+    pub tag_keys: TagKeyCache,
     home: RelayId,
     route_rank: RouteRank,
     receipt: Option<Signed<Receipt>>,
@@ -67,6 +68,7 @@ impl Driver {
             let config = DeviceConfig {
                 receipt: state.receipt,
                 last_key: state.last_key,
+                tag_keys: state.tag_keys.clone(),
                 ..DeviceConfig::new(account_id, device_key, state.home, state.route_rank)
             };
             let session = DeviceSession::start(&self.federation, config);
@@ -95,6 +97,7 @@ impl Driver {
             generation: 0,
             connection: Weak::new(),
             last_key: MessageKey::MIN,
+            tag_keys: TagKeyCache::default(),
             home: self.identities.relays
                 [population.get_initial_home(population.get_account(device))],
             route_rank: 1.into(),

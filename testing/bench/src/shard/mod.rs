@@ -13,6 +13,7 @@ mod replacement;
 mod sender;
 mod setup;
 mod signatures;
+mod tag_keys;
 
 use std::sync::Arc;
 
@@ -40,6 +41,7 @@ pub async fn run_shard(arguments: &ShardArguments) -> Result<()> {
 
     setup::register_accounts(&driver).await?;
     exchange.call_coordinator::<()>(&()).await?;
+    tag_keys::fetch_tag_keys(&driver).await?;
     setup::send_preload(&driver).await?;
     exchange.call_coordinator::<()>(&()).await?;
     *driver.prepared_signatures.lock() = signatures::prepare_signatures(&driver);

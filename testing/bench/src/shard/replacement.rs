@@ -28,7 +28,8 @@ async fn add_and_revoke(driver: &Arc<Driver>, device: DeviceIndex) -> vireo_clie
     .await?;
 
     driver.access_device(device, |state| {
-        (state.generation, state.connection) = (generation, Default::default())
+        (state.generation, state.connection) = (generation, Default::default());
+        state.tag_keys = Default::default();
     });
     if driver.readers.lock().remove(&device).is_some() {
         driver.start_reader(device, None);

@@ -9,6 +9,7 @@ use vireo_protocol::{Envelope, FlowId, MessageKey};
 use super::connection::Connection;
 use super::driver::Driver;
 use super::signatures::PreparedSignature;
+use super::tag_keys::MISSING_KEY_INTERVAL;
 use crate::payload::{compute_content_hash, generate_payload};
 use crate::records::Resubmission;
 use crate::schedule::Message;
@@ -25,6 +26,11 @@ pub fn send_messages(
     connection.session.submit_batch(send_indices.map(|index| {
         let message = &driver.schedule.outgoing[index];
         let recipient = driver.identities.get_account_id(message.recipient);
+        if index % MISSING_KEY_INTERVAL == 0 && message.time != PRELOAD_TIME {
+            driver.access_device(message.device, |state| {
+                state.tag_keys.remove_recipient_key(recipient)
+            });
+        }
         let ciphertext = generate_payload(&driver.client_generator, message);
         let flow =
             FlowId { sender: connection.account_id, device: connection.device_id, recipient };

@@ -37,6 +37,13 @@ pub struct Bounds {
     /// Deliveries from which a dishonest home removes `previous_key`, and so skips a message.
     #[arg(long, default_value_t = 0)]
     pub skip_count: u8,
+    /// Messages whose device tags an invalid signature, for its home and for any relay.
+    #[arg(long, default_value_t = 0)]
+    pub invalid_message_count: u8,
+    /// Adds a third relay, which has protocol version 3 and the rules of ae6e30d for invalid
+    /// envelopes. Those are a mutant, so this needs a build with debug assertions.
+    #[arg(long)]
+    pub old_relay: bool,
     /// Offers of the sender by its home, closing or not. With offers there is a third relay, and
     /// moves and recoveries go to any relay, the home included.
     #[arg(long, default_value_t = 0)]

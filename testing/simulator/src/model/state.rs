@@ -58,6 +58,10 @@ pub(super) enum Action {
     Submit,
     /// The device of a recovered sender submits a key below all of its earlier ones.
     SubmitLowerKey,
+    /// The device tags an invalid signature for its home and for `relay`.
+    SubmitInvalid {
+        relay: usize,
+    },
     ToggleBlock,
     Move {
         account_index: usize,
@@ -85,12 +89,21 @@ pub(super) enum Action {
 impl State {
     /// Returns the state after each of the first two relays has registered one account.
     pub fn new(bounds: Bounds, mutant: Option<Mutant>) -> Self {
+        assert!(Mutant::ARE_AVAILABLE || !bounds.old_relay, "old_relay needs debug assertions");
+        let old_relay = bounds.old_relay.then_some(create_relay_id(ACCOUNT_COUNT));
         let create_node = |index| {
-            Shared::new(Node::new(Config::new(create_relay_id(index), DELIVERY_WINDOW), 1, mutant))
+            let config = Config::new(create_relay_id(index), DELIVERY_WINDOW);
+            let is_old = old_relay == Some(config.relay);
+            let mutant = if is_old { Some(Mutant::ExpireRefusedEnvelope) } else { mutant };
+            let mut node = Node::new(config, 1, mutant);
+            node.shared.old_relay = old_relay;
+            Shared::new(node)
         };
         let has_offers = bounds.sender_offer_count + bounds.recipient_offer_count > 0;
         let mut state = Self {
-            nodes: (0..ACCOUNT_COUNT + usize::from(has_offers)).map(create_node).collect(),
+            nodes: (0..ACCOUNT_COUNT + usize::from(has_offers || bounds.old_relay))
+                .map(create_node)
+                .collect(),
             registers: Registers::default(),
             packets: Vec::new(),
             checkers: Checkers::default(),
@@ -139,7 +152,7 @@ impl State {
         if self.violation.is_some() {
             return;
         }
-        let remaining = self.remaining;
+        let (remaining, old_relay) = (self.remaining, self.nodes[0].shared.old_relay);
         let mut add_action = |count: u8, action| actions.extend((count > 0).then_some(action));
         add_action(remaining.message_count, Action::Submit);
         if self.get_route(0).incarnation > 1 {
@@ -156,10 +169,15 @@ impl State {
                 if !is_home {
                     add_action(offer_count, Action::Offer { account_index, relay });
                 }
-                if !is_home || self.nodes.len() > ACCOUNT_COUNT {
+                if !is_home || (self.nodes.len() > ACCOUNT_COUNT && !remaining.old_relay) {
                     add_action(move_count, Action::Move { account_index, relay });
                     add_action(remaining.recovery_count, Action::Recover { account_index, relay });
                 }
+            }
+            // The old relay verifies each submitted signature, and issues no tag key.
+            if ![create_relay_id(relay), self.get_route(0).home].map(Some).contains(&old_relay) {
+                let count = remaining.invalid_message_count.min(remaining.message_count);
+                add_action(count, Action::SubmitInvalid { relay });
             }
             if !self.registers.closing_relays.contains(&create_relay_id(relay)) {
                 add_action(remaining.closing_count, Action::Close { relay });
@@ -196,10 +214,13 @@ impl State {
                 let forged = remove_previous_key(&packet).expect("the action is enabled");
                 self.receive_packet(&Shared::new(forged), false)
             }
-            Action::Submit => self.submit_message(create_key(self.submitted_count)),
+            Action::Submit => self.submit_message(create_key(self.submitted_count), None),
+            Action::SubmitInvalid { relay } => {
+                self.submit_message(create_key(self.submitted_count), Some(relay))
+            }
             Action::SubmitLowerKey => {
                 let lag = Duration::from_millis(1 + u64::from(self.submitted_count));
-                self.submit_message(MessageKey::new(START_TIME - lag, [0; 10]))
+                self.submit_message(MessageKey::new(START_TIME - lag, [0; 10]), None)
             }
             Action::ToggleBlock => {
                 let (flow, home) = (create_flow(), self.get_route(1).home);
@@ -318,10 +339,13 @@ impl State {
     }
 
     /// Submits the next message at the sender's home. It counts against the bound once it is saved.
-    fn submit_message(&mut self, key: MessageKey) -> CheckResult {
+    /// With `tagged_relay`, its signature is invalid.
+    fn submit_message(&mut self, key: MessageKey, tagged_relay: Option<usize>) -> CheckResult {
         let (flow, route) = (create_flow(), self.get_route(0));
-        let envelope = create_envelope(flow, key, 0);
-        let submit = Submit { envelope, after: None, incarnation: route.incarnation };
+        let submit = match tagged_relay.map(create_relay_id) {
+            Some(relay) => create_invalid_submit(flow, key, route.incarnation, relay),
+            None => Submit::new(create_envelope(flow, key, 0), None, route.incarnation),
+        };
         self.checkers.outcomes.observe_submit(&submit);
         let request = AccountRequest::Submit(submit);
         let input =
@@ -333,6 +357,7 @@ impl State {
             }
             self.submitted_count += 1;
             self.remaining.message_count -= 1;
+            self.remaining.invalid_message_count -= u8::from(tagged_relay.is_some());
         }
         Ok(())
     }

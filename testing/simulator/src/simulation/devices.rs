@@ -122,7 +122,7 @@ impl Simulation {
                     MessageKey::new(START_TIME + Duration::from_secs(86_400), [0; 10]),
                     0,
                 );
-                self.start_submit(Submit { envelope, after: None, incarnation: route.incarnation });
+                self.start_submit(Submit::new(envelope, None, route.incarnation));
             }
             action @ (Action::Resubmit | Action::ResubmitChanged) => {
                 let Some(submit) = self.clients.submits.choose(&mut self.random) else { return };
@@ -132,7 +132,7 @@ impl Simulation {
                     message.key,
                     u8::from(action == Action::ResubmitChanged),
                 );
-                self.start_submit(Submit { envelope, after: None, ..*submit });
+                self.start_submit(Submit { envelope, after: None, ..submit.clone() });
             }
             Action::Move => self.start_placement(create_move(route.move_to(home))),
             Action::UnsolicitedHop => {
@@ -293,14 +293,14 @@ impl Simulation {
                 && is_same_incarnation(*request_id)
                 && clients.outstanding_ids.contains(request_id)
         });
-        let submit = Submit {
-            envelope: create_envelope(flow, key, 0),
-            after: previous.map(|(key, _)| key),
-            incarnation: route.incarnation,
-        };
+        let submit = Submit::new(
+            create_envelope(flow, key, 0),
+            previous.map(|(key, _)| key),
+            route.incarnation,
+        );
         clients.submits.push(submit.clone());
         if let Some(key) = lower_key {
-            self.start_submit(Submit { envelope: create_envelope(flow, key, 0), ..submit });
+            self.start_submit(Submit { envelope: create_envelope(flow, key, 0), ..submit.clone() });
         }
         self.start_submit(submit);
     }

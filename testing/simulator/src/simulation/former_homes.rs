@@ -50,7 +50,7 @@ impl Simulation {
                     incarnation: recipient_route.incarnation,
                     attempt: 0,
                     backlog: false,
-                    operation: FlowOperation::Deliver { envelope, previous_key: Some(key) },
+                    operation: FlowOperation::new_deliver(envelope, Some(key)),
                 });
                 inputs.push(Input::Peer { peer: sender_route.home, message });
             }

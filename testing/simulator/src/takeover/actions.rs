@@ -330,7 +330,7 @@ impl World {
         suffix[..2].copy_from_slice(&self.key_count.to_be_bytes());
         let (device, key) = (create_device_id(0), MessageKey::new(START_TIME + self.time, suffix));
         let envelope = create_envelope(FlowId { sender, device, recipient }, key, 0);
-        let request = AccountRequest::Submit(Submit { envelope, after: None, incarnation: 1 });
+        let request = AccountRequest::Submit(Submit::new(envelope, None, 1));
         self.run_node(
             relay,
             Some(Input::Request {

@@ -15,7 +15,7 @@ use vireo_protocol::{
 use vireo_state::{ReadError, ScanLimit};
 
 use super::PlacementHandler;
-use super::rows::export_row;
+use super::rows::{export_row, find_invalid_envelope};
 use crate::account::AccountTransaction;
 use crate::damage::{UnreadableRow, ignore_damage};
 use crate::store::{
@@ -295,7 +295,7 @@ impl PlacementHandler<'_> {
         Ok(())
     }
 
-    /// Reads the export's next chunk. Damage ends the export.
+    /// Reads the export's next chunk. Damage, or a row that the destination must not get, ends the export.
     fn build_chunk(&mut self, hosting: Hosting) -> Result<Option<Chunk>> {
         let Some(mut export) = self.export.take() else { return Ok(None) };
         let (rows, header) = self.transaction.with_account(hosting, |account| {
@@ -305,6 +305,9 @@ impl PlacementHandler<'_> {
             Ok(rows) => rows,
             Err(row) => return self.handle_export_error(hosting, row).map(|()| None),
         };
+        if self.refuse_invalid_envelope(&export, &rows) {
+            return Ok(None);
+        }
         self.export_failure = None;
         let is_complete = export.record_chunk(&rows);
         if hosting.fence_epoch.is_none() {
@@ -332,6 +335,33 @@ impl PlacementHandler<'_> {
         Ok(Some(Chunk { rows, estimated_bytes, release }))
     }
 
+    /// Returns whether `rows` have an invalid envelope and the destination has protocol version 3.
+    /// That relay would expire it although a copy with a tag may have been appended. The destination
+    /// repeats its copy, which succeeds once the message is resolved.
+    fn refuse_invalid_envelope(&mut self, export: &Export, rows: &[Row]) -> bool {
+        #[cfg(feature = "mutants")]
+        if crate::Mutant::ExportInvalidEnvelope.is_enabled(&self.transaction) {
+            return false;
+        }
+        if export.protocol_version >= 4 {
+            return false;
+        }
+        let Some(key) = find_invalid_envelope(rows, self.transaction.host) else { return false };
+        self.record_export_failure(format!(
+            "unresolved message {key} has an invalid signature, so the account can move only to a \
+             relay of protocol version 4, and {} has version 3",
+            export.pull.route.home
+        ));
+        true
+    }
+
+    fn record_export_failure(&mut self, cause: String) {
+        if self.transfers.export_failures.len() < MAX_EXPORT_FAILURES {
+            self.export_failure =
+                Some((cause, self.transaction.runtime.uptime + EXPORT_FAILURE_RETENTION));
+        }
+    }
+
     /// Fails unless `row` is a timeline entry that every device has acknowledged. That entry is
     /// trimmed early, and the destination's next request starts the copy again.
     fn handle_export_error(&mut self, hosting: Hosting, row: UnreadableRow) -> Result {
@@ -347,10 +377,7 @@ impl PlacementHandler<'_> {
             );
         }
         let error = ReadError::Damaged(format!("{account} cannot move: {cause}"));
-        if self.transfers.export_failures.len() < MAX_EXPORT_FAILURES {
-            self.export_failure =
-                Some((cause, self.transaction.runtime.uptime + EXPORT_FAILURE_RETENTION));
-        }
+        self.record_export_failure(cause);
         Err(error)
     }
 }

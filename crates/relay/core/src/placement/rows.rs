@@ -5,18 +5,18 @@ use bytes::Bytes;
 use serde::de::DeserializeOwned;
 use vireo_protocol::limits::MAX_ACTIVE_DEVICES;
 use vireo_protocol::{
-    AccountId, Blob, DeviceId, DeviceList, Envelope, Event, PeerMessage, PullReply, PullResult,
-    PushSubscription, Route, Row, SignatureChecks, Signed, StandbyPolicy, TimelineEntry, Verify,
-    decode, encode,
+    AccountId, Blob, DeviceId, DeviceList, Envelope, Event, MessageKey, PeerMessage, PullReply,
+    PullResult, PushSubscription, Route, Row, SignatureChecks, Signed, StandbyPolicy,
+    TimelineEntry, Verify, decode, encode,
 };
 
 use super::PlacementHandler;
-use crate::Result;
 use crate::account::{validate_devices, validate_push_subscription};
 use crate::store::{
-    DeviceCursor, DevicePrekeys, FlowRecord, Header, IndexedMessage, Key, KeyRecord, OutgoingFlow,
-    RowKind, StorageId, TABLE_PREFIX_BYTES, Table, decode_row,
+    DeviceCursor, DevicePrekeys, FlowRecord, Header, IndexedMessage, Key, KeyRecord, OutboxRow,
+    OutgoingFlow, RowKind, StorageId, TABLE_PREFIX_BYTES, Table, decode_row,
 };
+use crate::{Host, Result};
 
 /// Converts the stored row `key` of an account to its form in the protocol.
 pub(super) fn export_row(key: &[u8], value: Option<Bytes>) -> Row {
@@ -25,7 +25,21 @@ pub(super) fn export_row(key: &[u8], value: Option<Bytes>) -> Row {
         .find(|(_, table)| *table as u8 == key[StorageId::BYTE_COUNT])
         .expect("the key is an account's row");
     let key = [&[kind as u8], &key[TABLE_PREFIX_BYTES..]].concat();
+    let value = if kind == RowKind::Outbox { value.map(remove_extensions) } else { value };
     Row { key: Blob(key.into()), value: value.map(Blob) }
+}
+
+/// A tag that the next home could forward would escape that home's probe. The destination refuses
+/// a row that is malformed.
+fn remove_extensions(outbox_row: Bytes) -> Bytes {
+    decode::<OutboxRow>(&outbox_row).map_or(outbox_row.clone(), |row| encode(&row.envelope).into())
+}
+
+/// Returns the key of a message among `rows` whose signature is invalid.
+pub(super) fn find_invalid_envelope(rows: &[Row], host: &mut dyn Host) -> Option<MessageKey> {
+    let outbox_rows = rows.iter().filter(|row| row.key[0] == RowKind::Outbox as u8);
+    let mut envelopes = outbox_rows.filter_map(|row| decode::<Envelope>(row.value.as_ref()?).ok());
+    envelopes.find(|envelope| !host.verify_envelope(envelope)).map(|envelope| envelope.message.key)
 }
 
 /// Adds the signatures of a transferred device list and standby policy, so that a former home can

@@ -94,7 +94,7 @@ fn create_submit(account: AccountId) -> Input {
     let flow = FlowId { sender: account, device: DeviceId([0; 32]), recipient: account };
     let message = Message { flow, key: MessageKey::MIN, ciphertext: vec![0; 600].into() };
     let envelope = Envelope { message, proof: Vec::new(), signature: Signature([0; 64]) };
-    let request = AccountRequest::Submit(Submit { envelope, after: None, incarnation: 1 });
+    let request = AccountRequest::Submit(Submit::new(envelope, None, 1));
     Input::Request { request_id: 0, account, device: flow.device, request }
 }
 

@@ -172,7 +172,7 @@ fn apply_flow_request(
     let is_local = request.sender_route.home == account.transaction.config.relay;
     let mut flow = IncomingFlow { account, id, record, is_stored, is_local };
     Ok(match request.operation {
-        FlowOperation::Deliver { ref envelope, previous_key } => {
+        FlowOperation::Deliver { ref envelope, previous_key, .. } => {
             Decision::Reply(flow.deliver_message(envelope, previous_key)?)
         }
         FlowOperation::Cancel { key, .. } if key.is_probe() => {

@@ -1,17 +1,22 @@
-//! Envelopes that the recipient's home refuses. An earlier release may have saved them without a
-//! signature check, here or at a former home.
+//! Envelopes with an invalid signature. A home saves one if its device has tagged it, and a former
+//! home can export one.
 //!
-//! One invalid signature makes that home verify its whole batch one by one. So after the first
-//! refusal, this relay verifies the account's envelopes before it transmits them.
+//! One invalid signature makes the recipient's home verify its whole batch one by one. So after the
+//! first refusal, this relay verifies the account's envelopes before it transmits them.
+//!
+//! A refusal is no verdict: a copy with a valid tag may have been appended, or may be on its way.
+//! The outcome of a transmitted envelope therefore comes from a probe, which returns the flow's
+//! `delivered_through` and makes the recipient's home refuse the sender's former homes.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use vireo_protocol::{AccountId, Envelope, ExpiryReason, MessageKey, MessageStatus};
+use vireo_protocol::{AccountId, ExpiryReason, MessageKey, MessageStatus};
+use vireo_state::ScanLimit;
 
-use super::outbox::Outbox;
+use super::outbox::{Outbox, OutboxEntry};
 use super::scheduler::Scheduler;
-use crate::transaction::Transaction;
+use crate::store::{Destination, OutboxRow};
 use crate::{Result, RuntimeStatus};
 
 /// The accounts that have recently sent an invalid envelope, each with the end of its checks.
@@ -39,39 +44,92 @@ impl Outbox<'_, '_> {
         let envelope = transaction.read_row(&self.id.outbox_key(key))?;
         Ok(envelope.is_some_and(|envelope| !transaction.host.verify_envelope(&envelope)))
     }
+
+    /// The key has this home's rank, so that it ignores the answer to a probe of an earlier one.
+    pub(super) fn get_fence_key(&self) -> MessageKey {
+        MessageKey::new_fence_probe(self.account.route.rank())
+    }
 }
 
 impl Scheduler {
-    /// Returns how many of the first `envelopes` are valid. If none is and they start the outbox,
-    /// the leading invalid ones expire: no home can have appended them.
+    /// Returns how many of the first `rows` are valid. If none is and they start the outbox, the
+    /// leading invalid ones expire, or a probe starts if they have been transmitted.
     pub(super) fn verify_unsent(
         &mut self,
         outbox: &mut Outbox<'_, '_>,
-        envelopes: &[Envelope],
+        destination: Destination,
+        rows: &[OutboxRow],
         is_prefix: bool,
     ) -> Result<usize> {
-        let Transaction { host, runtime, .. } = &mut outbox.account.transaction;
-        let retry_at = runtime.uptime + EXPIRY_PAUSE;
-        let mut results = envelopes.iter().map(|envelope| host.verify_envelope(envelope));
+        let host = &mut outbox.account.transaction.host;
+        let mut results = rows.iter().map(|row| host.verify_envelope(row));
         let is_first_valid = results.next() == Some(true);
         let run_length = 1 + results.take_while(|&is_valid| is_valid == is_first_valid).count();
         if is_first_valid {
             return Ok(run_length);
         }
-        if is_prefix {
-            let status = MessageStatus::Expired(ExpiryReason::InvalidSignature);
-            let invalid = envelopes.iter().take(run_length);
-            let verdicts: Vec<_> = invalid.map(|envelope| (envelope.into(), status)).collect();
-            outbox.resolve_entries(&verdicts, true)?;
-            match outbox.flow.pending_count {
-                0 => drop(self.unload_flow(outbox.id)),
-                _ => self.restart_flow(outbox.id, Some(retry_at)),
-            }
+        let is_transmitted = rows[0].message.key <= outbox.flow.transmitted_through;
+        #[cfg(feature = "mutants")]
+        let is_transmitted = is_transmitted
+            && !crate::Mutant::ExpireRefusedEnvelope.is_enabled(&outbox.account.transaction);
+        if is_prefix && is_transmitted {
+            self.start_probe(outbox, destination, outbox.get_fence_key());
+        } else if is_prefix {
+            let verdicts = rows[..run_length].iter().map(|row| (row.into(), EXPIRED));
+            self.resolve_prefix(outbox, &Vec::from_iter(verdicts))?;
         }
         Ok(0)
     }
+
+    /// Applies the answer to a probe with the fence key to the leading invalid envelopes. Returns
+    /// false if it resolves none.
+    ///
+    /// The probe does not exclude this home's own copies. So an envelope that has a tag here and
+    /// was not appended waits for its deadline, or for a move, which drops the tag.
+    pub(super) fn resolve_invalid_envelopes(
+        &mut self,
+        outbox: &mut Outbox<'_, '_>,
+        delivered_through: MessageKey,
+    ) -> Result<bool> {
+        let limit = ScanLimit::from_row_count(FAULTY_SENDER_WINDOW);
+        let rows =
+            outbox.read_envelopes(MessageKey::MIN, outbox.flow.transmitted_through, limit)?;
+        let transaction = &mut outbox.account.transaction;
+        let decide_status = |row: &OutboxRow| {
+            let is_appended = row.message.key <= delivered_through;
+            let is_tagged = row.extensions.get_tag().is_some();
+            #[cfg(feature = "mutants")]
+            let (is_appended, is_tagged) = (
+                is_appended && !crate::Mutant::ExpireAppendedEnvelope.is_enabled(transaction),
+                is_tagged && !crate::Mutant::ExpireTaggedEnvelope.is_enabled(transaction),
+            );
+            let status = if is_appended { MessageStatus::Delivered } else { EXPIRED };
+            let is_decided = (is_appended || !is_tagged) && !transaction.host.verify_envelope(row);
+            is_decided.then(|| (row.into(), status))
+        };
+        let verdicts = Vec::from_iter(rows.iter().map_while(decide_status));
+        if !verdicts.is_empty() {
+            self.resolve_prefix(outbox, &verdicts)?;
+        }
+        Ok(!verdicts.is_empty())
+    }
+
+    fn resolve_prefix(
+        &mut self,
+        outbox: &mut Outbox<'_, '_>,
+        verdicts: &[(OutboxEntry, MessageStatus)],
+    ) -> Result {
+        outbox.resolve_entries(verdicts, true)?;
+        let retry_at = outbox.account.transaction.runtime.uptime + EXPIRY_PAUSE;
+        match outbox.flow.pending_count {
+            0 => drop(self.unload_flow(outbox.id)),
+            _ => self.restart_flow(outbox.id, Some(retry_at)),
+        }
+        Ok(())
+    }
 }
 
+const EXPIRED: MessageStatus = MessageStatus::Expired(ExpiryReason::InvalidSignature);
 /// Bounds the signatures that one turn of a flow verifies to about 0.5 ms.
 pub(super) const FAULTY_SENDER_WINDOW: usize = 16;
 /// Keeps a long run of invalid envelopes from occupying the partition.

@@ -1,11 +1,11 @@
 //! One flow's unresolved messages on disk, and the one path that resolves them.
 
-use vireo_protocol::{Envelope, Event, FlowId, MessageKey, MessageStatus};
+use vireo_protocol::{Event, FlowId, MessageKey, MessageStatus};
 use vireo_state::ScanLimit;
 
 use crate::account::AccountTransaction;
 use crate::damage::ignore_damage;
-use crate::store::{KeyRecord, OutboxId, OutgoingFlow, WORK_LIMIT, decode_row};
+use crate::store::{KeyRecord, OutboxId, OutboxRow, OutgoingFlow, WORK_LIMIT, decode_row};
 use crate::{Output, Result, Rule};
 
 /// A flow of an active sender, loaded for one handler.
@@ -24,9 +24,9 @@ pub(crate) struct OutboxEntry {
     pub digest: Option<[u8; 12]>,
 }
 
-impl From<&Envelope> for OutboxEntry {
-    fn from(envelope: &Envelope) -> Self {
-        Self { key: envelope.message.key, byte_count: envelope.byte_count() as u32, digest: None }
+impl From<&OutboxRow> for OutboxEntry {
+    fn from(row: &OutboxRow) -> Self {
+        Self { key: row.message.key, byte_count: row.byte_count() as u32, digest: None }
     }
 }
 
@@ -43,7 +43,7 @@ impl<'o, 'a> Outbox<'o, 'a> {
         after: MessageKey,
         through: MessageKey,
         limit: ScanLimit,
-    ) -> Result<Vec<Envelope>> {
+    ) -> Result<Vec<OutboxRow>> {
         let (after, row_count) = (after.max(self.flow.resolved_through), self.flow.pending_count);
         if row_count == 0 || after >= through.min(self.flow.last_key) {
             return Ok(Vec::new());
@@ -77,8 +77,7 @@ impl<'o, 'a> Outbox<'o, 'a> {
         get_status: impl Fn(MessageKey) -> MessageStatus,
     ) -> Result<usize> {
         let envelopes = self.read_envelopes(after, through, WORK_LIMIT)?;
-        let attach_status =
-            |envelope: &Envelope| (envelope.into(), get_status(envelope.message.key));
+        let attach_status = |row: &OutboxRow| (row.into(), get_status(row.message.key));
         let verdicts: Vec<(OutboxEntry, MessageStatus)> =
             envelopes.iter().map(attach_status).collect();
         self.resolve_entries(&verdicts, after <= self.flow.resolved_through)?;

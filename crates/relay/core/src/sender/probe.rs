@@ -123,8 +123,13 @@ impl Scheduler {
         self.restart_flow(outbox.id, None);
     }
 
-    pub(super) fn start_probe(&mut self, outbox: &mut Outbox<'_, '_>, destination: Destination) {
-        let operation = FlowOperation::Cancel { flow: outbox.id.flow, key: outbox.get_probe_key() };
+    pub(super) fn start_probe(
+        &mut self,
+        outbox: &mut Outbox<'_, '_>,
+        destination: Destination,
+        key: MessageKey,
+    ) {
+        let operation = FlowOperation::Cancel { flow: outbox.id.flow, key };
         self.get_loaded_flow(outbox.id).phase = Phase::Cancelling;
         self.get_loaded_flow(outbox.id).send_request(outbox, destination, operation);
     }

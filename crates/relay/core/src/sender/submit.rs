@@ -2,8 +2,8 @@
 
 use vireo_protocol::limits::MAX_CLOCK_SKEW;
 use vireo_protocol::{
-    AccountId, AccountResponse, ApiError, DeviceId, Envelope, ErrorCode, Message, MessageKey,
-    MessageStatus, Submit,
+    AccountId, AccountResponse, ApiError, DeliverExtension, DeviceId, Envelope, ErrorCode, Message,
+    MessageKey, MessageStatus, Submit,
 };
 
 use super::outbox::Outbox;
@@ -12,7 +12,7 @@ use super::unsent::UnsentMessage;
 use crate::account::{
     AccountTransaction, RequestError, RequestResult, create_closed_error, create_disk_full_error,
 };
-use crate::store::{KeyRecord, parse_field};
+use crate::store::{KeyRecord, OutboxRow, parse_field};
 use crate::transaction::Transaction;
 use crate::{Result, Rule, TrafficClass};
 
@@ -24,7 +24,7 @@ impl Scheduler {
         device: DeviceId,
         submit: &Submit,
     ) -> RequestResult {
-        let &Submit { ref envelope, after, incarnation } = submit;
+        let &Submit { ref envelope, after, incarnation, .. } = submit;
         validate_envelope(account.id(), device, envelope)?;
         let key = envelope.message.key;
         let digest = parse_field(&envelope.message.compute_digest().0, 0)?;
@@ -74,11 +74,14 @@ impl Scheduler {
             return account.refuse_submit(key, refusal);
         }
         // 8.
-        outbox.save_message(envelope, digest)?;
+        let extensions =
+            submit.get_recipient_tag().map(DeliverExtension::Tag).into_iter().collect();
+        let row = OutboxRow { envelope: envelope.clone(), extensions };
+        outbox.save_message(&row, digest)?;
         outbox.account.transaction.record_rule(Rule::SubmitSaved);
         let Outbox { id, ref flow, .. } = outbox;
         self.load_flow(id, flow.peer(), TrafficClass::Live, flow.pending_count == 1);
-        let message = UnsentMessage { envelope: envelope.clone(), digest: Some(digest) };
+        let message = UnsentMessage { envelope: row, digest: Some(digest) };
         self.change_unsent(id, |unsent, in_flight_count| {
             unsent.record_submit(message, flow.pending_count, in_flight_count)
         });
@@ -87,7 +90,7 @@ impl Scheduler {
 }
 
 impl Outbox<'_, '_> {
-    fn save_message(&mut self, envelope: &Envelope, digest: [u8; 12]) -> Result {
+    fn save_message(&mut self, envelope: &OutboxRow, digest: [u8; 12]) -> Result {
         let (id, key) = (self.id, envelope.message.key);
         if self.flow.pending_count == 0 {
             self.adopt_cached_route();

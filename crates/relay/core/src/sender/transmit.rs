@@ -11,7 +11,7 @@ use super::outbox::Outbox;
 use super::scheduler::{LoadedFlow, Phase, Scheduler};
 use super::unsent::UnsentMessage;
 use crate::account::AccountTransaction;
-use crate::store::{Destination, OutboxId, OutgoingFlow};
+use crate::store::{Destination, OutboxId, OutboxRow, OutgoingFlow};
 use crate::transaction::Transaction;
 use crate::{LinkState, Output, Result, Rule, TrafficClass};
 
@@ -161,7 +161,7 @@ impl Scheduler {
         }
         let first_key = self.load_unsent(outbox, allowed_count)?;
         if outbox.needs_probe() {
-            self.start_probe(outbox, destination);
+            self.start_probe(outbox, destination, outbox.get_probe_key());
             return Ok(());
         }
         let mut max_key = MessageKey::MAX;
@@ -177,7 +177,7 @@ impl Scheduler {
             max_key = outbox.flow.transmitted_through;
             if first_key > max_key {
                 if in_flight_count == 0 {
-                    self.start_probe(outbox, destination);
+                    self.start_probe(outbox, destination, outbox.get_probe_key());
                 }
                 return Ok(());
             }
@@ -186,7 +186,8 @@ impl Scheduler {
             let envelopes = self.get_loaded_flow(id).unsent.iter_envelopes().take(allowed_count);
             let envelopes = envelopes.filter(|envelope| envelope.message.key <= max_key);
             let envelopes = Vec::from_iter(envelopes.cloned());
-            allowed_count = self.verify_unsent(outbox, &envelopes, in_flight_count == 0)?;
+            allowed_count =
+                self.verify_unsent(outbox, destination, &envelopes, in_flight_count == 0)?;
             if allowed_count == 0 {
                 return Ok(());
             }
@@ -266,7 +267,8 @@ impl Scheduler {
             outbox.flow.transmitted_through = transmitted_through.max(entry.key);
             let previous_key = loaded.in_flight.back().map(|entry| entry.key);
             loaded.in_flight.push_back(entry);
-            let operation = FlowOperation::Deliver { envelope: message.envelope, previous_key };
+            let OutboxRow { envelope, extensions } = message.envelope;
+            let operation = FlowOperation::Deliver { envelope, previous_key, extensions };
             loaded.send_request(outbox, destination, operation);
             (sent_count, sent_bytes) = (sent_count + 1, sent_bytes + byte_count);
         }

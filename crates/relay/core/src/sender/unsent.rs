@@ -2,9 +2,8 @@
 
 use std::collections::VecDeque;
 
-use vireo_protocol::Envelope;
-
 use super::outbox::OutboxEntry;
+use crate::store::OutboxRow;
 
 /// A prefix of the flow's unresolved messages that are not in flight.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
@@ -18,7 +17,7 @@ pub(super) struct UnsentMessages {
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub(super) struct UnsentMessage {
-    pub envelope: Envelope,
+    pub envelope: OutboxRow,
     /// That of its key record, unless the message was read from the outbox.
     pub digest: Option<[u8; 12]>,
 }
@@ -39,7 +38,7 @@ impl UnsentMessages {
         self.byte_count
     }
 
-    pub fn iter_envelopes(&self) -> impl ExactSizeIterator<Item = &Envelope> {
+    pub fn iter_envelopes(&self) -> impl ExactSizeIterator<Item = &OutboxRow> {
         self.messages.iter().map(|message| &message.envelope)
     }
 

@@ -76,6 +76,13 @@ impl Scheduler {
                     self.retry_flow(outbox, PERSISTENT_REFUSAL);
                 }
             }
+            (&Verdict::Cancelled { delivered_through }, _)
+                if is_cancelling && reply.key == outbox.get_fence_key() =>
+            {
+                if !self.resolve_invalid_envelopes(outbox, delivered_through)? {
+                    self.retry_flow(outbox, PERSISTENT_REFUSAL);
+                }
+            }
             (Verdict::Cancelled { .. }, _) if is_cancelling && reply.key.is_probe() => {
                 self.record_probe_answer(outbox)
             }

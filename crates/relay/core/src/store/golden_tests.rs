@@ -128,6 +128,10 @@ fn format_account_rows() -> Vec<String> {
         proof: vec![Digest([0x2b; 32])],
         signature: SIGNATURE,
     };
+    let create_outbox_row = |tag: Option<_>| super::OutboxRow {
+        envelope: envelope.clone(),
+        extensions: tag.map(vireo_protocol::DeliverExtension::Tag).into_iter().collect(),
+    };
     let destination = Some(Destination { rank: ROUTE.rank(), incarnation: 2, home: RELAY });
     let mut rows = vec![
         format_row("header", storage.header_key(), header),
@@ -187,7 +191,12 @@ fn format_account_rows() -> Vec<String> {
             storage.message_index_key(FLOW, keys[2]),
             IndexedMessage { previous_key: keys[0], position: 7, byte_count: 216 },
         ),
-        format_row("outbox", outbox.outbox_key(keys[2]), envelope.clone()),
+        format_row("outbox", outbox.outbox_key(keys[2]), create_outbox_row(None)),
+        format_row(
+            "tagged outbox",
+            outbox.outbox_key(keys[2]),
+            create_outbox_row(Some(vireo_protocol::Tag([7; 16]))),
+        ),
         format_row(
             "timeline",
             storage.timeline_key(7),

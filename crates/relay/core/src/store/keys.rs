@@ -6,8 +6,8 @@
 use serde::{Deserialize, Serialize};
 use vireo_protocol::account_rows::*;
 use vireo_protocol::{
-    AccountId, DeviceId, DeviceList, Envelope, FlowId, MessageKey, PushSubscription, RelayId,
-    Route, Signed, StandbyPolicy, TimelineEntry, Timestamp,
+    AccountId, DeviceId, DeviceList, FlowId, MessageKey, PushSubscription, RelayId, Route, Signed,
+    StandbyPolicy, TimelineEntry, Timestamp,
 };
 use vireo_state::{Key, ReadError, prefixes};
 
@@ -157,11 +157,11 @@ impl OutboxId {
         self.join_flow(self.storage.table_prefix(Table::OutgoingFlows))
     }
 
-    pub fn outbox_prefix(&self) -> Key<Envelope> {
+    pub fn outbox_prefix(&self) -> Key<OutboxRow> {
         self.join_flow(self.storage.table_prefix(Table::Outbox))
     }
 
-    pub fn outbox_key(&self, key: MessageKey) -> Key<Envelope> {
+    pub fn outbox_key(&self, key: MessageKey) -> Key<OutboxRow> {
         self.outbox_prefix().join(&key.0)
     }
 

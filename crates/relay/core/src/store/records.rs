@@ -1,7 +1,10 @@
 //! The values of stored rows. Field and variant order is part of the storage format.
 
 use serde::{Deserialize, Serialize};
-use vireo_protocol::{CommittedRoute, RelayId, Release, Route, Signed, Timestamp};
+use vireo_protocol::{
+    CommittedRoute, DeliverExtension, Envelope, Extensions, RelayId, Release, Route, Signed,
+    Timestamp,
+};
 
 use super::{Header, Table};
 
@@ -62,6 +65,22 @@ pub(crate) struct DeferredClaim {
     pub route: Signed<Route>,
     pub storage: super::StorageId,
     pub due_at: Timestamp,
+}
+
+/// An unresolved message. A move transfers only its envelope.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub(crate) struct OutboxRow {
+    pub envelope: Envelope,
+    /// Those of each `Deliver`.
+    pub extensions: Extensions<DeliverExtension>,
+}
+
+impl std::ops::Deref for OutboxRow {
+    type Target = Envelope;
+
+    fn deref(&self) -> &Envelope {
+        &self.envelope
+    }
 }
 
 /// Returns the number of the account's rows in `table`, if the header counts them.

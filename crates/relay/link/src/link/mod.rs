@@ -8,8 +8,8 @@ use std::time::Duration;
 
 use vireo_core::{LinkState, TrafficClass};
 use vireo_protocol::{
-    ApiError, FlowOperation, KeyBundle, KeyQuery, LinkFrame, OfferRefusal, PeerMessage, Receipt,
-    RelayId, Signed,
+    ApiError, DeviceId, EncryptedTagKey, FlowOperation, KeyBundle, KeyQuery, LinkFrame,
+    OfferRefusal, PeerMessage, Receipt, RelayId, Signed,
 };
 
 use self::dial::DialState;
@@ -77,6 +77,10 @@ pub enum Incoming {
     KeyRequest(u64, KeyQuery),
     /// The answer to a `KeyRequest` frame.
     KeyResponse(u64, Result<KeyBundle, ApiError>),
+    /// Answer it with a `TagKeyResponse` frame.
+    TagKeyRequest(u64, DeviceId),
+    /// The answer to a `TagKeyRequest` frame.
+    TagKeyResponse(u64, Option<EncryptedTagKey>),
     /// Why the peer has refused an offered account.
     OfferRefused(OfferRefusal),
     /// A receipt that the peer got from this relay earlier. It exposes a rollback.
@@ -239,6 +243,12 @@ impl Link {
             }
             LinkFrame::KeyRequest(id, query) => return Ok(Some(Incoming::KeyRequest(id, query))),
             LinkFrame::KeyResponse(id, keys) => return Ok(Some(Incoming::KeyResponse(id, keys))),
+            LinkFrame::TagKeyRequest(id, device) => {
+                return Ok(Some(Incoming::TagKeyRequest(id, device)));
+            }
+            LinkFrame::TagKeyResponse(id, key) => {
+                return Ok(Some(Incoming::TagKeyResponse(id, key)));
+            }
             LinkFrame::OfferRefused(cause) => return Ok(Some(Incoming::OfferRefused(cause))),
             LinkFrame::Receipt(_) if self.peer == self.local => {}
             LinkFrame::Receipt(receipt) if receipt.relay == self.peer => {

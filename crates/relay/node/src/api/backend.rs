@@ -4,8 +4,8 @@ use std::sync::Arc;
 
 use futures_util::future::BoxFuture;
 use vireo_protocol::{
-    AccountId, AccountRequest, ApiError, DeviceId, InitialSettings, KeyBundle, KeyQuery,
-    MoveOrRecover, Placement, Receipt, RelayInfo, Signed, Timestamp,
+    AccountId, AccountRequest, ApiError, DeviceId, EncryptedTagKey, InitialSettings, KeyBundle,
+    KeyQuery, MoveOrRecover, Placement, Receipt, RelayInfo, Signed, Timestamp,
 };
 
 use crate::api::{Invites, Reply, Sessions};
@@ -59,6 +59,13 @@ pub trait Backend: Send + Sync + 'static {
 
     /// Gets an account's keys from its home.
     fn get_keys(&self, query: KeyQuery) -> BoxFuture<'_, Result<KeyBundle, ApiError>>;
+
+    /// Gets the tag key for `device` from the home of `recipient`, or without one from this relay.
+    fn get_tag_key(
+        &self,
+        device: DeviceId,
+        recipient: Option<AccountId>,
+    ) -> BoxFuture<'_, Result<EncryptedTagKey, ApiError>>;
 
     /// Returns the newest receipt, if the relay has one.
     fn get_receipt(&self) -> Option<Signed<Receipt>>;

@@ -198,6 +198,11 @@ impl Dispatcher {
                 return Ok(());
             }
             Request::GetKeys(_) => rate_limits.check_key_query(self.get_caller()?)?,
+            Request::GetTagKey { recipient, .. }
+                if recipient.is_some() || self.get_caller().is_ok() =>
+            {
+                rate_limits.check_tag_key_query(self.get_caller()?)?
+            }
             _ => rate_limits.check_address(self.client.address)?,
         }
         // The reservation bounds the number of these tasks.
@@ -278,6 +283,9 @@ async fn run_relay_request(service: &Service, request: Request) -> Result<Respon
         }
         Request::GetRelay(relay) => Response::Relays(vec![service.get_descriptor(relay).await?]),
         Request::SampleRelays => Response::Relays(service.sample_relays().await),
+        Request::GetTagKey { device, recipient } => {
+            Response::TagKey(service.backend.get_tag_key(device, recipient).await?)
+        }
         Request::GetTime => Response::Time(service.backend.get_info()?.time),
         Request::Login(_)
         | Request::PresentReceipt(_)
@@ -297,6 +305,7 @@ fn estimate_response_bytes(request: &Request) -> usize {
         Request::Account(AccountRequest::GetAccount) | Request::SampleRelays => 64 * 1024,
         // Less, so that a sender can query the members of a group concurrently.
         Request::GetKeys(_) | Request::GetRelay(_) => 16 * 1024,
+        Request::GetTagKey { .. } => 4096,
         _ => 256,
     }
 }

@@ -16,6 +16,8 @@ pub(crate) struct RateLimits {
     devices: Limit<DeviceId>,
     accounts: Limit<AccountId>,
     key_queries: Limit<AccountId>,
+    /// Separate, because a message waits for its key query and never for a tag key.
+    tag_key_queries: Limit<AccountId>,
     addresses: Limit<IpAddr>,
 }
 
@@ -26,6 +28,7 @@ impl RateLimits {
             devices: Limit::new(enabled, config.device_requests_per_second),
             accounts: Limit::new(enabled, config.account_requests_per_second),
             key_queries: Limit::new(enabled, config.account_key_queries_per_second),
+            tag_key_queries: Limit::new(enabled, config.account_key_queries_per_second),
             addresses: Limit::new(enabled, config.address_requests_per_second),
         }
     }
@@ -39,6 +42,10 @@ impl RateLimits {
         self.key_queries.check_key(&caller.account, "key queries of this account")
     }
 
+    pub(crate) fn check_tag_key_query(&self, caller: Caller) -> Result<(), ApiError> {
+        self.tag_key_queries.check_key(&caller.account, "tag key queries of this account")
+    }
+
     pub(crate) fn check_address(&self, address: IpAddr) -> Result<(), ApiError> {
         self.addresses
             .check_key(&get_prefix(address), "logins and anonymous requests from this address")
@@ -50,6 +57,7 @@ impl RateLimits {
         self.devices.remove_idle_keys();
         self.accounts.remove_idle_keys();
         self.key_queries.remove_idle_keys();
+        self.tag_key_queries.remove_idle_keys();
         self.addresses.remove_idle_keys();
     }
 }

@@ -104,7 +104,11 @@ impl Connection {
             return Ok(());
         }
         buffer.clear();
-        encode_frames(codec, self.take_frames(), buffer);
+        let frames = match self.peer.get_protocol_version() {
+            3 => self.take_frames().into_iter().filter_map(LinkFrame::into_version_3).collect(),
+            _ => self.take_frames(),
+        };
+        encode_frames(codec, frames, buffer);
         self.leader.relay.metrics.peer_sent_bytes.inc_by(buffer.len() as u64);
         stream.queue_bytes(buffer)?;
         stream.flush().map(drop)
@@ -133,6 +137,11 @@ impl Connection {
             Incoming::KeyRequest(request_id, query) => {
                 let permit = self.acquire_permit(0, size_of_val(&query.claim_devices[..]));
                 leader.answer_key_request(peer, request_id, query, permit);
+            }
+            Incoming::TagKeyRequest(id, device) => leader.answer_tag_key_request(peer, id, device),
+            Incoming::TagKeyResponse(request_id, key) => {
+                let result = key.ok_or_else(super::keys::create_invalid_device_error);
+                self.peer.tag_key_requests.complete_request(request_id, result)
             }
             Incoming::KeyResponse(request_id, result) => {
                 self.peer.key_requests.complete_request(request_id, result)

@@ -12,26 +12,20 @@ use tokio::time::{Instant, timeout_at};
 use vireo_core::Input;
 use vireo_directory_client::DirectoryError;
 use vireo_protocol::{
-    ApiError, ErrorCode, KeyBundle, KeyQuery, LinkFrame, RelayId, Response, Verify,
+    AccountId, ApiError, DeviceId, EncryptedTagKey, ErrorCode, KeyBundle, KeyQuery, LinkFrame,
+    RelayId, Response, Route, Verify,
 };
 use vireo_reliability::PendingRequests;
 
 use super::Permit;
-use crate::Leader;
+use super::peer::Peer;
+use crate::{Leader, Relay};
 
 impl Leader {
     /// Asks the account's home, and follows redirects that raise the route version.
     pub(crate) async fn get_keys(self: &Arc<Self>, query: KeyQuery) -> Result<KeyBundle, ApiError> {
         let (relay, account) = (&self.relay, query.account);
-        let mut route = match relay.routes.get_route(account) {
-            Some(route) => route,
-            None => {
-                let is_superseded = |route: &_| relay.routes.is_superseded(route);
-                let route = relay.directory.look_up_routes(&[account], is_superseded).await?[0];
-                let route = route.ok_or_else(|| ApiError::new_not_registered(account))?;
-                route.verify(relay.federation).map_err(DirectoryError::from)?.route
-            }
-        };
+        let mut route = self.resolve_route(account).await?;
         loop {
             relay.routes.update_route(route);
             let report_outage = |cause| {
@@ -68,6 +62,40 @@ impl Leader {
         }
     }
 
+    /// Gets the tag key for `device` from the home of `recipient`. An outdated route gives the key
+    /// of a former home, whose tags only cause signature checks.
+    pub(crate) async fn get_tag_key(
+        self: &Arc<Self>,
+        device: DeviceId,
+        recipient: AccountId,
+    ) -> Result<EncryptedTagKey, ApiError> {
+        let home = self.resolve_route(recipient).await?.home;
+        if home == self.relay.id {
+            return self.relay.issue_tag_key(device);
+        }
+        let descriptor = self.relay.descriptors.get(home).await?;
+        if descriptor.is_none_or(|descriptor| !descriptor.protocol_versions.contains(&4)) {
+            let detail = format!("{home}, the home of {recipient}, lacks protocol version 4");
+            return Err(ApiError::new(ErrorCode::NotFound, detail));
+        }
+        let peer = self.links.get_peer(home);
+        let send_request = |id| self.send_frame(home, LinkFrame::TagKeyRequest(id, device));
+        let result = peer.tag_key_requests.run_peer_request(&peer, send_request).await;
+        result.ok_or_else(|| {
+            ApiError::new(ErrorCode::Unavailable, format!("{home} does not answer"))
+        })?
+    }
+
+    pub(super) fn answer_tag_key_request(
+        self: &Arc<Self>,
+        peer: RelayId,
+        id: u64,
+        device: DeviceId,
+    ) {
+        let key = self.relay.issue_tag_key(device).ok();
+        self.send_frame(peer, LinkFrame::TagKeyResponse(id, key));
+    }
+
     pub(super) fn answer_key_request(
         self: &Arc<Self>,
         peer: RelayId,
@@ -94,25 +122,57 @@ impl Leader {
     ) -> Option<Result<KeyBundle, ApiError>> {
         let peer = self.links.get_peer(home);
         let send_request = |id| self.send_frame(home, LinkFrame::KeyRequest(id, query));
-        // Unlike the transit time, this does not grow while the peer is silent.
-        let round_trip = peer.read_link(|link, _| link.get_round_trip()).unwrap_or(DIAL_DURATION);
-        peer.key_requests.run_request(send_request, round_trip, || peer.get_transit_time()).await
+        peer.key_requests.run_peer_request(&peer, send_request).await
+    }
+
+    /// Returns the cached route of `account`, or looks it up and caches it.
+    async fn resolve_route(&self, account: AccountId) -> Result<Route, ApiError> {
+        let relay = &self.relay;
+        if let Some(route) = relay.routes.get_route(account) {
+            return Ok(route);
+        }
+        let is_superseded = |route: &_| relay.routes.is_superseded(route);
+        let route = relay.directory.look_up_routes(&[account], is_superseded).await?[0];
+        let route = route.ok_or_else(|| ApiError::new_not_registered(account))?;
+        let route = route.verify(relay.federation).map_err(DirectoryError::from)?.route;
+        relay.routes.update_route(route);
+        Ok(route)
     }
 }
 
+impl Relay {
+    pub(crate) fn issue_tag_key(&self, device: DeviceId) -> Result<EncryptedTagKey, ApiError> {
+        self.metrics.issued_tag_keys.inc();
+        self.tag_issuer.issue_key(device).ok_or_else(create_invalid_device_error)
+    }
+}
+
+pub(super) fn create_invalid_device_error() -> ApiError {
+    ApiError::new(ErrorCode::InvalidRequest, "the device's id is no usable public key")
+}
+
 /// The key queries that wait for one peer.
-#[derive(Default)]
-pub(super) struct KeyRequests {
-    requests: Mutex<PendingRequests<KeyReply>>,
+pub(super) struct KeyRequests<T = KeyBundle> {
+    requests: Mutex<PendingRequests<KeyReply<T>>>,
     /// Whether the last query that ended got no answer.
     is_failing: AtomicBool,
     answered_at: Mutex<Option<Instant>>,
 }
 
-type KeyReply = oneshot::Sender<Result<KeyBundle, ApiError>>;
+type KeyReply<T> = oneshot::Sender<Result<T, ApiError>>;
 
-impl KeyRequests {
-    pub fn complete_request(&self, request_id: u64, result: Result<KeyBundle, ApiError>) {
+impl<T> Default for KeyRequests<T> {
+    fn default() -> Self {
+        Self {
+            requests: Mutex::default(),
+            is_failing: AtomicBool::new(false),
+            answered_at: Mutex::default(),
+        }
+    }
+}
+
+impl<T> KeyRequests<T> {
+    pub fn complete_request(&self, request_id: u64, result: Result<T, ApiError>) {
         *self.answered_at.lock() = Some(Instant::now());
         // The requester may have timed out.
         if let Some(sender) = self.requests.lock().remove(request_id) {
@@ -124,12 +184,22 @@ impl KeyRequests {
         self.requests.lock().drain().for_each(drop);
     }
 
+    async fn run_peer_request(
+        &self,
+        peer: &Peer,
+        send_request: impl FnOnce(u64),
+    ) -> Option<Result<T, ApiError>> {
+        // Unlike the transit time, this does not grow while the peer is silent.
+        let round_trip = peer.read_link(|link, _| link.get_round_trip()).unwrap_or(DIAL_DURATION);
+        self.run_request(send_request, round_trip, || peer.get_transit_time()).await
+    }
+
     async fn run_request(
         &self,
         send_request: impl FnOnce(u64),
         round_trip: Duration,
         get_transit_time: impl Fn() -> Duration,
-    ) -> Option<Result<KeyBundle, ApiError>> {
+    ) -> Option<Result<T, ApiError>> {
         let (sender, mut receiver) = oneshot::channel();
         let Some((request_id, waiting_count)) = self.add_request(sender) else {
             let error =
@@ -160,7 +230,7 @@ impl KeyRequests {
     }
 
     /// Returns the request's id, and the number of earlier requests that wait; `None` at the limit.
-    fn add_request(&self, sender: KeyReply) -> Option<(u64, usize)> {
+    fn add_request(&self, sender: KeyReply<T>) -> Option<(u64, usize)> {
         let max_count =
             if self.is_failing.load(Relaxed) { MAX_KEY_PROBES } else { MAX_KEY_REQUESTS };
         let mut requests = self.requests.lock();

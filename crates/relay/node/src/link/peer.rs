@@ -26,6 +26,7 @@ pub(crate) struct Peer {
     pub(super) id: RelayId,
     pub(super) read_limits: ReadLimits,
     pub(super) key_requests: KeyRequests,
+    pub(super) tag_key_requests: KeyRequests<vireo_protocol::EncryptedTagKey>,
     pub(super) claim_delay: Mutex<ClaimDelayQuery>,
     /// The origin of the link's clock.
     created_at: Instant,
@@ -58,6 +59,7 @@ impl Peer {
             id,
             read_limits: ReadLimits::new(std::time::Instant::now()),
             key_requests: KeyRequests::default(),
+            tag_key_requests: KeyRequests::default(),
             claim_delay: Mutex::default(),
             created_at: Instant::now(),
             driver: Mutex::new(Driver {
@@ -185,6 +187,7 @@ impl Peer {
         if driver.link.get_state() != LinkState::Up {
             driver.last_error = Some(error);
             self.key_requests.fail_all();
+            self.tag_key_requests.fail_all();
         }
         self.execute_events(leader, &mut driver);
     }
@@ -231,6 +234,7 @@ impl Peer {
                 LinkEvent::Closed(_) => {
                     driver.connection = None;
                     self.key_requests.fail_all();
+                    self.tag_key_requests.fail_all();
                     leader.broadcast_input(&Input::LinkChanged(id));
                 }
                 LinkEvent::Stalled(timeout) => {

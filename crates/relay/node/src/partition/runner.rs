@@ -7,7 +7,8 @@ use std::time::{Duration, Instant};
 use futures_util::FutureExt;
 use vireo_core::{Context, Host, Input, Output, ParkedInputs, Partition, RuntimeStatus};
 use vireo_protocol::{
-    AccountRequest, FederationId, InvalidSignature, PeerMessage, Route, Verified, verify_batch,
+    AccountRequest, Envelope, FederationId, InvalidSignature, PeerMessage, Route, Tag, Verified,
+    verify_tagged_batch,
 };
 use vireo_reliability::PendingRequests;
 use vireo_storage::{NonBlockingWriter, Ticket, Urgency, Writer};
@@ -25,6 +26,11 @@ pub(crate) trait Role: Host {
 
     /// Returns whether the signatures of `route` have been verified before.
     fn is_known_route(&self, route: &Route) -> bool;
+
+    /// Returns whether `tag` replaces the check of the envelope's signature.
+    fn is_tag_valid(&self, _envelope: &Envelope, _tag: Tag) -> bool {
+        false
+    }
 
     fn read_status(&mut self, uptime: Duration) -> RuntimeStatus;
 
@@ -138,8 +144,12 @@ impl<R: Role> Runner<R> {
         let traces = completions.iter().filter_map(|(_, trace)| *trace).collect();
         let mut batch = Batch { traces, started_at: Some(Instant::now()), ..Batch::default() };
         let permits = self.store_replies(&inputs, completions);
-        let inputs =
-            verify_batch(self.role.federation(), inputs, &|route| self.role.is_known_route(route));
+        let inputs = verify_tagged_batch(
+            self.role.federation(),
+            inputs,
+            &|route| self.role.is_known_route(route),
+            &|envelope, tag| self.role.is_tag_valid(envelope, tag),
+        );
         let runtime = RuntimeStatus {
             has_waiting_inputs,
             ..self.role.read_status(self.started_at.elapsed())

@@ -7,7 +7,9 @@ use std::time::{Duration, Instant};
 use tokio::sync::mpsc::UnboundedSender;
 use vireo_core::{AdminResponse, Output, RuntimeStatus};
 use vireo_link::get_min_window_bytes;
-use vireo_protocol::{FederationId, PeerMessage, PullResult, Route, Timestamp, Verdict};
+use vireo_protocol::{
+    Envelope, FederationId, PeerMessage, PullResult, Route, Tag, Timestamp, Verdict,
+};
 use vireo_storage::{Urgency, Writer};
 
 use super::held_outputs::HeldOutputs;
@@ -90,6 +92,13 @@ impl Role for ServingRole {
 
     fn is_known_route(&self, route: &Route) -> bool {
         self.leader.relay.routes.get_route(route.account) == Some(*route)
+    }
+
+    fn is_tag_valid(&self, envelope: &Envelope, tag: Tag) -> bool {
+        let relay = &self.leader.relay;
+        let is_valid = relay.tag_issuer.is_tag_valid(envelope, tag);
+        relay.metrics.accepted_tags.inc_by(is_valid.into());
+        is_valid
     }
 
     fn read_status(&mut self, uptime: Duration) -> RuntimeStatus {

@@ -23,6 +23,7 @@ use super::relay_clock::RelayClock;
 use super::socket::Socket;
 use super::submit_queue::{Signer, SubmitQueue};
 use super::subscription::Subscription;
+use super::tag_keys::{TagKeyCache, Tagger};
 use super::{Push, Submission, SubmitCallback};
 use crate::{Error, Result};
 
@@ -45,6 +46,7 @@ pub(super) struct Driver {
     connector: Arc<Connector>,
     commands: mpsc::UnboundedReceiver<Command>,
     submits: SubmitQueue,
+    tagger: Tagger,
     calls: CallQueue,
     subscription: Option<Subscription>,
     resolutions: Option<mpsc::Sender<(MessageKey, MessageStatus)>>,
@@ -62,11 +64,13 @@ impl Driver {
         commands: mpsc::UnboundedReceiver<Command>,
         last_key: MessageKey,
         resolutions: Option<mpsc::Sender<(MessageKey, MessageStatus)>>,
+        tag_keys: TagKeyCache,
     ) -> Self {
         Self {
             connector: Arc::new(connector),
             commands,
             submits: SubmitQueue::new(last_key),
+            tagger: Tagger::new(tag_keys),
             calls: CallQueue::default(),
             subscription: None,
             notifications: Notifications::new(resolutions.is_none()),
@@ -121,7 +125,8 @@ impl Driver {
                 incarnation: state.login.as_ref().map_or(1, |info| info.route.incarnation),
                 now: relay_time,
             };
-            self.submits.poll_transmit(now, &signer, |submit| {
+            self.submits.poll_transmit(now, &signer, |mut submit| {
+                self.tagger.add_tags(&mut submit, relay_time);
                 socket.enqueue_request(Request::Account(AccountRequest::Submit(submit)))
             });
         }
@@ -133,11 +138,15 @@ impl Driver {
         self.calls.poll_transmit(now, |request| {
             // A call may depend on the acknowledgement.
             send_notifications(socket, true);
-            if let Request::GetKeys(_) = request {
+            if let Request::GetKeys(query) = &request {
                 self.submits.expect_submission();
+                // The tag key then arrives with the keys for which the first message waits.
+                let relay_time = state.borrow().get_relay_time().unwrap_or_default();
+                self.tagger.prepare_keys(query.account, relay_time);
             }
             socket.enqueue_request(request)
         });
+        self.tagger.poll_transmit(device_key, |request| socket.enqueue_request(request));
         if let Some(subscription) = &mut self.subscription {
             subscription.poll_transmit(socket, now);
         }
@@ -184,6 +193,13 @@ impl Driver {
     }
 
     fn handle_response(&mut self, id: u64, result: Result<Response>, now: Instant) -> Result<()> {
+        if self.tagger.is_unanswered(id) {
+            let Connector { federation, device_key, state, .. } = &*self.connector;
+            let key = result.ok().and_then(|response| response.into_tag_key().ok());
+            let relay_time = state.borrow().get_relay_time().unwrap_or_default();
+            self.tagger.handle_response(id, key, federation.id(), device_key, relay_time);
+            return Ok(());
+        }
         if let Err(error) = &result {
             // The next login follows the redirect.
             if error.is_refusal(ErrorCode::Moved) {
