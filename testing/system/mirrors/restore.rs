@@ -415,7 +415,9 @@ async fn start_replaces_a_full_register_with_a_checkpoint() {
 pub(super) fn create_directory_client(federation: &TestFederation) -> DirectoryClient {
     let key = federation.get_relay(0).key.clone();
     let options = ClientOptions { key, timeout: TIMEOUT, ..ClientOptions::default() };
+    // After a restart of the directory, only a checked request counts for the stopped relay.
     DirectoryClient::new(federation.cluster().federation().clone(), options)
+        .with_witness(Default::default())
 }
 
 /// Returns the register, whose last segment has no mirrors. On a busy machine, a stop may end
