@@ -93,6 +93,25 @@ fn poll_reads_a_bounded_number_of_rows_however_much_is_due() {
 }
 
 #[test]
+fn timers_of_many_accounts_share_their_scans_and_fire_in_short_polls() {
+    const ACCOUNT_COUNT: usize = 250;
+    let mut relay = ScriptedRelay::new(20 * SECOND, ACCOUNT_COUNT, 1);
+    relay.are_peers_answering = true;
+    for index in 0..ACCOUNT_COUNT {
+        relay.submit_message(index, 0, Duration::ZERO);
+        relay.run_steps(1, SECOND / 100);
+    }
+    relay.take_work();
+    relay.run_steps(2500, SECOND / 100);
+    let work = relay.take_work();
+    assert_eq!(work.count_rule(Rule::KeyCollected), ACCOUNT_COUNT);
+    let reads_per_account = work.batch.read_count / ACCOUNT_COUNT;
+    println!("{reads_per_account} reads per account, {} in one poll", work.max_poll_read_count);
+    assert!(reads_per_account <= 18, "{reads_per_account} reads per account");
+    assert!(work.max_poll_read_count <= 600, "{} reads in one poll", work.max_poll_read_count);
+}
+
+#[test]
 fn retire_backs_off_while_a_peer_is_gone_and_completes_when_it_returns() {
     const FLOW_COUNT: u32 = 20_000;
     for link_state in [LinkState::Unreachable, LinkState::Up] {

@@ -57,6 +57,11 @@ impl Config {
         (self.delivery_window / 8).max(Duration::from_millis(250))
     }
 
+    /// Returns the interval of the times at which the timers of a slot that are not urgent fire.
+    pub(crate) fn timer_resolution(&self) -> Duration {
+        (self.delivery_window / 16).clamp(Duration::from_millis(250), Duration::from_secs(1))
+    }
+
     /// Returns how long collection waits after a start or a move. A device whose submit lost its
     /// answer could not retry until then, and needs this time to reconnect.
     pub(crate) fn retry_grace_period(&self) -> Duration {

@@ -6,7 +6,7 @@ use std::time::Duration;
 use vireo_protocol::{AccountId, FlowOperation, PeerMessage, RelayId};
 use vireo_state::ReadError;
 
-use crate::account::{handle_key_query, handle_request};
+use crate::account::{IndexScans, handle_key_query, handle_request};
 use crate::admin::QueryHandler;
 use crate::lookup::{Lookups, Purpose};
 use crate::placement::{Transfers, delete_copy};
@@ -23,6 +23,7 @@ pub(crate) struct StateMachines {
     scheduler: Scheduler,
     retirements: Retirements,
     sender_checks: SenderChecks,
+    index_scans: IndexScans,
     pub transfers: Transfers,
     pub lookups: Lookups,
     timers: TimerQueues,
@@ -37,6 +38,7 @@ impl StateMachines {
             scheduler: Scheduler::new(slots.clone()),
             retirements: Retirements::default(),
             sender_checks: SenderChecks::default(),
+            index_scans: IndexScans::default(),
             transfers: Transfers::default(),
             lookups: Lookups::default(),
             timers: TimerQueues::new(slots),
@@ -202,6 +204,7 @@ impl StateMachines {
     }
 
     pub fn run_due_work(&mut self, transaction: &mut Transaction<'_>) {
+        let input_work_count = *transaction.work_count;
         let uptime = transaction.runtime.uptime;
         if uptime >= self.next_tick_at {
             self.next_tick_at = uptime + TICK_INTERVAL;
@@ -213,6 +216,7 @@ impl StateMachines {
                 transaction.is_directory_unreachable = true;
             }
             self.scheduler.time_out_flows(transaction);
+            self.index_scans.remove_abandoned(uptime);
             self.transfers.remove_timed_out(uptime, transaction.host);
             if self.read_retry_at.take_if(|retry_at| *retry_at <= uptime).is_some() {
                 self.timers = TimerQueues::new(transaction.slots.clone());
@@ -220,16 +224,21 @@ impl StateMachines {
             }
         }
         self.sender_checks.decide_ready_requests(transaction);
-        self.timers.fire_due_timers(transaction, |transaction, timer, progress| {
-            handle_timer(
-                transaction,
-                &mut self.scheduler,
-                &mut self.retirements,
-                &mut self.transfers,
-                timer,
-                progress,
-            )
-        });
+        self.timers.fire_due_timers(
+            transaction,
+            input_work_count,
+            |transaction, timer, progress| {
+                handle_timer(
+                    transaction,
+                    &mut self.scheduler,
+                    &mut self.retirements,
+                    &mut self.transfers,
+                    &mut self.index_scans,
+                    timer,
+                    progress,
+                )
+            },
+        );
         if transaction.runtime.has_lease {
             self.scheduler.serve_peers(transaction);
         }
@@ -275,6 +284,7 @@ fn handle_timer(
     scheduler: &mut Scheduler,
     retirements: &mut Retirements,
     transfers: &mut Transfers,
+    index_scans: &mut IndexScans,
     timer: Timer,
     progress: TimerProgress,
 ) -> Result {
@@ -285,9 +295,8 @@ fn handle_timer(
         TimerKind::FlowExpiry => scheduler.expire_flow(transaction, timer, &progress),
         TimerKind::Collect => transaction
             .with_timer_account(timer, |account| account.collect_records(retirements, progress)),
-        TimerKind::Trim => {
-            transaction.with_timer_account(timer, |account| account.trim_timeline(progress))
-        }
+        TimerKind::Trim => transaction
+            .with_timer_account(timer, |account| account.trim_timeline(index_scans, progress)),
         TimerKind::Resume => transaction
             .with_timer_account(timer, |account| scheduler.resume_flows(account, progress)),
         TimerKind::RetryPlacement => {

@@ -32,6 +32,8 @@ pub struct Partition {
     accounts: AccountCache,
     /// Empty after a poll.
     counter_writes: Vec<CounterWrite>,
+    /// That of the inputs since the last poll.
+    work_count: usize,
     /// The claimed route version of each account whose entry could not be read when its claim
     /// arrived. Each lease renewal repeats the claim until it is stored.
     unrecorded_claims: BTreeMap<AccountId, u64>,
@@ -71,6 +73,7 @@ impl Partition {
             machines,
             accounts: AccountCache::default(),
             counter_writes: Vec::new(),
+            work_count: 0,
             unrecorded_claims: BTreeMap::new(),
             unavailable_at: Duration::ZERO,
             deferred: DeferredChanges::default(),
@@ -86,6 +89,7 @@ impl Partition {
         context: &mut Context<'_>,
         input: &Verified<Input>,
     ) -> Result<(), CacheMiss> {
+        let work_count = self.work_count;
         let result = self.run_transaction(context, |machines, transaction| {
             machines.handle_input(transaction, input)
         });
@@ -98,7 +102,10 @@ impl Partition {
         }
         match result {
             Ok(()) => {}
-            Err(ReadError::NotCached) => return Err(CacheMiss),
+            Err(ReadError::NotCached) => {
+                self.work_count = work_count;
+                return Err(CacheMiss);
+            }
             Err(error) => {
                 let error = ApiError::new(ErrorCode::DataDamaged, error.to_string());
                 context.outputs.extend(input.create_refusal(error));
@@ -119,6 +126,7 @@ impl Partition {
             machines.run_due_work(transaction);
             transaction.store_counters();
         });
+        self.work_count = 0;
         self.accounts.evict_accounts(self.config.account_cache_bytes, context.runtime.uptime);
         context.host.set_reserved_bytes(self.machines.transfers.sum_reserved_bytes());
         self.machines.get_poll_delay(&context.runtime)
@@ -152,7 +160,7 @@ impl Partition {
             host: context.host,
             outputs: context.outputs,
             deferred: &mut self.deferred,
-            work_count: &mut 0,
+            work_count: &mut self.work_count,
         };
         let result = run(&mut self.machines, &mut transaction);
         self.machines.apply_deferred_changes(&mut transaction);

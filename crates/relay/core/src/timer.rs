@@ -89,6 +89,23 @@ impl Transaction<'_> {
 }
 
 impl AccountTransaction<'_> {
+    /// Rounds the time of a timer that is not urgent, so that one scan of its queue finds many. Each
+    /// slot has its own phase, which spreads the work evenly.
+    pub fn round_due_time_down(&self, due_at: Timestamp) -> Timestamp {
+        let interval_ms = self.transaction.config.timer_resolution().as_millis() as u64;
+        // With reversed bits, the adjacent slots of one partition are far apart.
+        let phase_ms = interval_ms * u64::from(get_slot(self.id()).reverse_bits()) / 256;
+        Timestamp(due_at.0 - due_at.0.saturating_sub(phase_ms) % interval_ms)
+    }
+
+    pub fn round_due_time_up(&self, due_at: Timestamp) -> Timestamp {
+        let interval = self.transaction.config.timer_resolution();
+        match due_at + (interval - Duration::from_millis(1)) {
+            Timestamp::MAX => due_at,
+            latest => self.round_due_time_down(latest),
+        }
+    }
+
     pub fn is_timer_due_by(&self, kind: TimerKind, due_at: Timestamp) -> bool {
         self.header.timers[kind as usize].unwrap_or(Timestamp::MAX) <= due_at
     }
@@ -185,17 +202,20 @@ impl TimerQueues {
         self.idle_until = self.idle_until.min(queue.get_idle_until());
     }
 
-    /// Calls `handler` for the due timers of each queue in turn, until `WORK_PER_POLL` is reached.
+    /// Calls `handler` for the due timers of each queue in turn, until they have done `MIN_WORK_PER_POLL`
+    /// plus `input_work_count`. So they keep up with the inputs, and delay them by as long at most.
     pub fn fire_due_timers(
         &mut self,
         transaction: &mut Transaction<'_>,
+        input_work_count: usize,
         mut handler: impl FnMut(&mut Transaction<'_>, Timer, TimerProgress) -> Result,
     ) {
         if transaction.runtime.now < self.idle_until {
             return;
         }
         let (first_index, queue_count) = (std::mem::take(&mut self.next_index), self.queues.len());
-        let max_work_count = *transaction.work_count + WORK_PER_POLL;
+        let budget = (MIN_WORK_PER_POLL + input_work_count).min(MAX_WORK_PER_POLL);
+        let max_work_count = *transaction.work_count + budget;
         for index in (first_index..queue_count).chain(0..first_index) {
             let queue = &mut self.queues[index];
             if !get_delay_until(transaction.runtime, queue.kind, queue.bound).is_zero() {
@@ -278,11 +298,6 @@ impl TimerQueue {
     }
 }
 
-/// Rounds up the time of a timer that is not urgent, so that one scan of its queue finds several.
-pub(crate) fn round_due_time(due_at: Timestamp) -> Timestamp {
-    due_at.0.checked_next_multiple_of(DUE_TIME_RESOLUTION_MS).map_or(due_at, Timestamp)
-}
-
 fn get_delay_until(runtime: &RuntimeStatus, kind: TimerKind, due_at: Timestamp) -> Duration {
     let is_suspended = kind.is_deadline() && !(runtime.is_clock_trusted && runtime.has_lease);
     if due_at == Timestamp::MAX || is_suspended {
@@ -297,9 +312,10 @@ fn get_delay_until(runtime: &RuntimeStatus, kind: TimerKind, due_at: Timestamp) 
 }
 
 /// About the work of one full batch of inputs. The last timer of a poll may exceed it.
-const WORK_PER_POLL: usize = 4096;
-const DUE_TIME_RESOLUTION_MS: u64 = 250;
-const MAX_TIMERS_PER_TURN: usize = 16;
+const MAX_WORK_PER_POLL: usize = 4096;
+/// About a millisecond.
+const MIN_WORK_PER_POLL: usize = 512;
+const MAX_TIMERS_PER_TURN: usize = 32;
 /// The longest delay of a `Resume`, `RetryPlacement` or `Delete` timer.
 pub(crate) const MAX_RETRY_DELAY: Duration = Duration::from_secs(1);
 

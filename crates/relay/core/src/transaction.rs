@@ -33,7 +33,7 @@ pub(crate) struct Transaction<'a> {
     pub host: &'a mut dyn Host,
     pub outputs: &'a mut Vec<Output>,
     pub deferred: &'a mut DeferredChanges,
-    /// The rows read and written in this call, plus a fixed cost for each scan.
+    /// The rows read and written in this tick, plus a fixed cost for each scan.
     pub work_count: &'a mut usize,
 }
 

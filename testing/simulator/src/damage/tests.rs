@@ -8,7 +8,7 @@ use vireo_protocol::{
 };
 
 use super::*;
-use crate::fixtures::{create_relay_id, sign_record};
+use crate::fixtures::{DEVICES_PER_ACCOUNT, create_relay_id, sign_record};
 use crate::relay_pair::{ACCOUNTS, DELIVERY_WINDOW, RelayPair};
 
 const COUNTERS_PREFIX: &[u8] = &[0, 0];
@@ -115,6 +115,41 @@ fn account_moves_once_exactly_its_unreadable_entries_are_discarded() {
         events[..],
         [Event::Message(_), Event::Reset, Event::Reset, Event::Message(_)]
     ));
+}
+
+#[test]
+fn trim_reads_no_indexed_entry_and_frees_exactly_its_size() {
+    // More than one page of the index, whose order is not that of the timeline.
+    const MESSAGE_COUNT: usize = 1200;
+    const UNREAD_COUNT: u64 = 100;
+    let (mut pair, account) = (RelayPair::new(), ACCOUNTS[0]);
+    let get_timeline_bytes = |pair: &mut RelayPair| match pair.nodes[0]
+        .read_account(account, AccountRequest::GetAccount)
+    {
+        Ok(AccountResponse::Account(info)) => info.timeline_bytes,
+        response => panic!("expected the account, got {response:?}"),
+    };
+    let mut message_bytes = 0;
+    for index in 0..MESSAGE_COUNT {
+        pair.nodes[0].runtime.now.0 += 1;
+        pair.send_message(ACCOUNTS[1 + index % 2], account);
+        if index == 0 {
+            message_bytes = get_timeline_bytes(&mut pair);
+        } else if index == 500 {
+            // Its report has no index row.
+            pair.send_message(account, AccountId([9; 32]));
+        }
+    }
+    (0..500).for_each(|index| pair.damage_row(Keyspace::Timelines, FIRST_STORAGE_ID, index));
+    let position = MESSAGE_COUNT as u64 + 1 - UNREAD_COUNT;
+    for device_index in 0..DEVICES_PER_ACCOUNT {
+        let request = AccountRequest::Acknowledge(Cursor { incarnation: 1, position });
+        pair.send_request(account, device_index, request);
+    }
+    pair.run_for(DELIVERY_WINDOW / 2);
+    assert_eq!(pair.report_count, 0);
+    assert_eq!(get_timeline_bytes(&mut pair), UNREAD_COUNT * message_bytes);
+    assert_eq!(pair.nodes[0].disk.rows(Keyspace::Timelines).len() as u64, 2 * UNREAD_COUNT);
 }
 
 #[test]

@@ -17,7 +17,7 @@ use crate::store::{
     DeviceCursor, FlowRecord, KeyRecord, OutgoingFlow, TABLE_PREFIX_BYTES, Table, WORK_LIMIT,
     decode_row, parse_field,
 };
-use crate::timer::{TimerKind, TimerProgress, round_due_time};
+use crate::timer::{TimerKind, TimerProgress};
 use crate::transaction::Transaction;
 use crate::{Result, Rule};
 
@@ -27,7 +27,7 @@ impl AccountTransaction<'_> {
     pub fn schedule_collection(&mut self, due_at: Timestamp) {
         if !self.is_timer_due_by(TimerKind::Collect, self.compute_grace_period_end()) {
             let earliest = self.compute_time_after(self.transaction.config.collection_interval());
-            self.arm_timer(TimerKind::Collect, round_due_time(due_at.max(earliest)));
+            self.arm_timer(TimerKind::Collect, self.round_due_time_up(due_at.max(earliest)));
         }
     }
 

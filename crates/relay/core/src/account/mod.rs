@@ -10,6 +10,7 @@ mod retention;
 mod settings;
 mod standby;
 mod timeline;
+mod trim;
 
 use std::fmt::Debug;
 
@@ -21,6 +22,7 @@ pub(crate) use self::prekeys::handle_key_query;
 pub(crate) use self::request::{RequestError, RequestResult, handle_request, separate_refusal};
 pub(crate) use self::settings::{validate_initial_settings, validate_push_subscription};
 pub(crate) use self::standby::validate_standby_routes;
+pub(crate) use self::trim::IndexScans;
 use crate::store::{AccountEntry, Header, Hosting, Stage, StorageId, build_entry_key};
 use crate::transaction::Transaction;
 use crate::{Result, Rule};

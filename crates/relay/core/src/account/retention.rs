@@ -1,16 +1,15 @@
-//! Device cursors, and the deletion of the timeline entries that no device retains.
+//! Device cursors, and which timeline entries no device retains.
 
 use std::time::Duration;
 
 use bytes::Bytes;
-use vireo_protocol::{DeviceId, Event, Message, Timestamp};
+use vireo_protocol::{DeviceId, Timestamp};
 
 use super::AccountTransaction;
-use super::timeline::get_event_bytes;
+use crate::Result;
 use crate::damage::ignore_damage;
-use crate::store::{DeviceCursor, WORK_LIMIT, parse_position};
-use crate::timer::{TimerKind, TimerProgress, round_due_time};
-use crate::{Result, Rule};
+use crate::store::DeviceCursor;
+use crate::timer::{TimerKind, TimerProgress};
 
 impl AccountTransaction<'_> {
     /// Records that `device` is in use and has acknowledged `position`; returns its highest position.
@@ -59,13 +58,13 @@ impl AccountTransaction<'_> {
         let (read_by_any, _) = self.read_acknowledged_positions()?;
         for _ in 0..MAX_EVICTION_BATCHES {
             // An unreadable entry has no known size, so its deletion would free no quota.
-            let Some(events) = self.read_oldest_events(read_by_any)? else { break };
+            let Some(entries) = self.read_oldest_entries(read_by_any)? else { break };
             // The margin shares the scan of one batch among the following deliveries.
-            for event in &events {
+            for entry in entries {
                 if self.header.timeline_bytes < max_bytes - max_bytes / 16 {
                     break;
                 }
-                self.delete_oldest_entry(Some(event));
+                self.delete_oldest_entry(Some(entry));
             }
             if self.header.timeline_bytes < max_bytes {
                 return Ok(true);
@@ -77,7 +76,8 @@ impl AccountTransaction<'_> {
     /// Arms the timer that deletes, after `retention`, the entries that no device retains now.
     pub fn schedule_trim(&mut self, retention: Duration) -> Result {
         let now = self.transaction.runtime.now;
-        let due_at = if retention.is_zero() { now } else { round_due_time(now + retention) };
+        let due_at =
+            if retention.is_zero() { now } else { self.round_due_time_up(now + retention) };
         if !self.transaction.runtime.is_clock_trusted
             || self.is_timer_due_by(TimerKind::Trim, due_at)
         {
@@ -136,46 +136,6 @@ impl AccountTransaction<'_> {
         let cursor = Bytes::copy_from_slice(&through.to_be_bytes());
         let progress = TimerProgress { cursor, ..TimerProgress::default() };
         self.arm_timer_with(TimerKind::Trim, due_at, &progress);
-    }
-
-    pub fn trim_timeline(&mut self, progress: TimerProgress) -> Result {
-        let through = parse_position(&progress.cursor).min(self.header.last_position);
-        // No device needs an unreadable entry. It counts against the quota until the timeline is empty.
-        match self.read_oldest_events(through)? {
-            Some(events) => events.iter().for_each(|event| self.delete_oldest_entry(Some(event))),
-            None => self.delete_oldest_entry(None),
-        }
-        if self.header.trimmed_position < through {
-            self.arm_timer_with(TimerKind::Trim, self.transaction.runtime.now, &progress);
-        }
-        self.schedule_trim(self.transaction.config.timeline_retention)
-    }
-
-    /// Returns the events of one batch of the oldest entries up to `through`, unless the first is unreadable.
-    fn read_oldest_events(&mut self, through: u64) -> Result<Option<Vec<Event>>> {
-        let (after, through) =
-            (self.header.trimmed_position, through.min(self.header.last_position));
-        match self.transaction.read_entries(self.storage, after, through, WORK_LIMIT) {
-            Ok(entries) => Ok(Some(entries.into_iter().map(|entry| entry.event).collect())),
-            Err(error) => self.transaction.report_damage(error).map(|()| None),
-        }
-    }
-
-    /// Deletes the oldest entry, whose `event` is none if it is unreadable.
-    fn delete_oldest_entry(&mut self, event: Option<&Event>) {
-        let header = &mut self.header;
-        header.trimmed_position += 1;
-        header.timeline_bytes =
-            header.timeline_bytes.saturating_sub(event.map_or(0, get_event_bytes));
-        self.transaction.delete_row(&self.storage.timeline_key(header.trimmed_position));
-        if let Some(Event::Message(envelope)) = event {
-            let Message { flow, key, .. } = envelope.message;
-            self.transaction.delete_row(&self.storage.message_index_key(flow, key));
-        }
-        self.transaction.record_rule(Rule::TimelineTrimmed);
-        if self.header.trimmed_position == self.header.last_position {
-            self.header.timeline_bytes = 0;
-        }
     }
 }
 

@@ -165,7 +165,7 @@ impl Outbox<'_, '_> {
         let Transaction { config, runtime, .. } = self.account.transaction;
         let deadline = key.deadline(config.delivery_window);
         if deadline >= runtime.now + config.delivery_window / 2 {
-            self.account.arm_timer(TimerKind::Expiry, deadline);
+            self.account.arm_timer(TimerKind::Expiry, self.account.round_due_time_down(deadline));
         } else {
             self.arm_flow_timer(deadline, key);
         }
