@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use vireo_core::{Input, LookupResult, Output};
+use vireo_core::{Input, InputQueue, LookupResult, Output};
 use vireo_protocol::*;
 
 use crate::fixtures::*;
@@ -104,18 +104,7 @@ fn flows_to_moving_accounts_do_not_block_the_scan_of_their_peer() {
     let look_up_route =
         |account| LookupResult::Found(commit_route(sign_record(Route::new(account, peer))));
     for index in 0..FLOW_COUNT {
-        let recipient =
-            AccountId([index.to_be_bytes(), [0xff; 2]].concat().repeat(8).try_into().unwrap());
-        let flow = FlowId { sender: SENDER, device: create_device_id(0), recipient };
-        let key = MessageKey::new(START_TIME + Duration::from_millis(index.into()), [0; 10]);
-        let submit = Submit::new(create_envelope(flow, key, 0), None, 1);
-        let input = Input::Request {
-            request_id: 0,
-            account: SENDER,
-            device: flow.device,
-            request: AccountRequest::Submit(submit),
-        };
-        pair.deliver_input(0, Some(input), |input| {
+        pair.deliver_input(0, Some(create_remote_submit(SENDER, index)), |input| {
             if let Input::LookedUp { account, result, .. } = input {
                 *result = look_up_route(*account);
             }
@@ -150,4 +139,79 @@ fn flows_to_moving_accounts_do_not_block_the_scan_of_their_peer() {
         }
     }
     assert_eq!(recipients.len(), usize::from(FLOW_COUNT));
+}
+
+#[test]
+fn broadcast_delays_no_other_sender_whose_route_is_cached_or_not() {
+    const FLOW_COUNT: u16 = 10_000;
+    const BYSTANDER: AccountId = ACCOUNTS[2];
+    let (mut pair, peer) = (RelayPair::new(), create_relay_id(1));
+    let node = &mut pair.nodes[0];
+    node.shared.paused_peer = Some(peer);
+    let senders = std::iter::repeat_n(SENDER, FLOW_COUNT.into()).chain([BYSTANDER]);
+    let mut batch = Batch::default();
+    for (index, sender) in (0..).zip(senders) {
+        node.handle_input(&create_remote_submit(sender, index), &mut batch);
+        node.poll_partitions(&mut batch);
+    }
+    let lookups = batch.effects.into_iter().filter_map(|effect| match effect.output {
+        Output::LookUp { lookup_id, account } => {
+            let result = LookupResult::Found(commit_route(sign_record(Route::new(account, peer))));
+            Some(Input::LookedUp { lookup_id, account, result })
+        }
+        _ => None,
+    });
+    let (mut queue, lookups) = (InputQueue::default(), Vec::from_iter(lookups));
+    for input in &lookups {
+        queue.push_input(input.clone(), (), Duration::ZERO).unwrap();
+    }
+    let recipient = create_remote_account(FLOW_COUNT);
+    assert!(queue.take_batch().0.iter().any(|input| input.account() == Some(recipient)));
+
+    let mut batch = Batch::default();
+    node.handle_inputs(&lookups, &mut batch);
+    node.shared.paused_peer = None;
+    node.handle_input(&Input::CreditAvailable(peer), &mut batch);
+    while node.poll_partitions(&mut batch).is_zero() {}
+    let requests = Vec::from_iter(batch.effects.iter().filter_map(|effect| match &effect.output {
+        Output::Send { message: PeerMessage::FlowRequest(request), .. } => Some(request),
+        _ => None,
+    }));
+    assert!(requests.len() > 5000, "{} requests", requests.len());
+    assert!(requests[..200].iter().any(|request| request.flow().sender == BYSTANDER));
+    assert!(requests[200..].iter().all(|request| request.backlog));
+}
+
+#[test]
+fn refused_flow_repeats_one_message_in_each_attempt() {
+    let (mut pair, keys) = queue_messages(100);
+    pair.nodes[1].runtime.has_disk_space = false;
+    resume_peer(&mut pair, |_| {});
+    let mut out_of_order_count = 0;
+    for _ in 0..15 {
+        pair.nodes[0].runtime.uptime += Duration::from_secs(1);
+        pair.deliver_input(0, None, |input| {
+            if let Input::Peer { message: PeerMessage::FlowReply(reply), .. } = input {
+                out_of_order_count += usize::from(reply.verdict == Verdict::OutOfOrder);
+            }
+        });
+    }
+    assert_eq!(out_of_order_count, 0);
+    pair.nodes[1].runtime.has_disk_space = true;
+    pair.run_for(Duration::from_secs(5));
+    assert!(keys.iter().all(|key| pair.get_status(SENDER, *key) == MessageStatus::Delivered));
+}
+
+fn create_remote_account(index: u16) -> AccountId {
+    AccountId([index.to_be_bytes(), [0xff; 2]].concat().repeat(8).try_into().unwrap())
+}
+
+/// Returns a submit to the remote account `index`.
+fn create_remote_submit(sender: AccountId, index: u16) -> Input {
+    let flow =
+        FlowId { sender, device: create_device_id(0), recipient: create_remote_account(index) };
+    let key = MessageKey::new(START_TIME + Duration::from_millis(index.into()), [0; 10]);
+    let submit = Submit::new(create_envelope(flow, key, 0), None, 1);
+    let request = AccountRequest::Submit(submit);
+    Input::Request { request_id: 0, account: sender, device: flow.device, request }
 }

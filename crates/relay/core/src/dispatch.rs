@@ -183,7 +183,7 @@ impl StateMachines {
         }
         let mut outcome = Ok(());
         match self.lookups.get_purpose(account, lookup_id) {
-            Some(&Purpose::RouteFlow { id, last_key }) => {
+            Some(&Purpose::RouteFlow { id, last_key, .. }) => {
                 outcome = self.scheduler.handle_flow_lookup(transaction, id, last_key, result);
             }
             Some(Purpose::Retire(message)) => {

@@ -10,10 +10,15 @@ use crate::partition::SLOT_COUNT;
 use crate::recipient::ReplyAddress;
 use crate::store::OutboxId;
 use crate::transaction::Transaction;
-use crate::{LookupResult, Output, RequestId};
+use crate::{LookupResult, Output, RequestId, TrafficClass};
 
 /// The id of a lookup that only updates the route cache.
 pub const REFRESH_LOOKUP_ID: u64 = 0;
+
+/// Returns whether no live message or request waits for the lookup.
+pub(crate) fn is_backlog_lookup(lookup_id: u64) -> bool {
+    lookup_id & LIVE_LOOKUP_FLAG == 0
+}
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
 pub(crate) struct Lookups {
@@ -27,7 +32,7 @@ pub(crate) struct Lookups {
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub(crate) enum Purpose {
     /// Routes a flow whose last key, when the lookup started, was `last_key`.
-    RouteFlow { id: OutboxId, last_key: MessageKey },
+    RouteFlow { id: OutboxId, last_key: MessageKey, class: TrafficClass },
     /// Redirects a device that asked about an account that was never here.
     RedirectDevice(RequestId),
     /// Redirects a peer that asked about an account that was never here.
@@ -60,11 +65,18 @@ impl Lookups {
                 purpose.create_output(transaction.config.relay, account, LookupResult::Failed);
             return transaction.outputs.extend(refusal);
         }
-        // The id ends with a slot of this partition. The rest is random, so that a `NotFound` from
-        // before a restart matches no later lookup.
-        let slot = u64::from(transaction.slots.start);
+        // The id starts with its class and ends with a slot of this partition. The rest is random,
+        // so that a `NotFound` from before a restart matches no later lookup.
+        let class_bits = match purpose {
+            Purpose::RouteFlow { class: TrafficClass::Backlog, .. } | Purpose::Retire(_) => {
+                BACKLOG_LOOKUP_FLAG
+            }
+            _ => LIVE_LOOKUP_FLAG,
+        };
+        let random_bits =
+            transaction.host.generate_random() % (BACKLOG_LOOKUP_FLAG / SLOT_COUNT as u64);
         let lookup_id =
-            1 << 63 | transaction.host.generate_random().wrapping_mul(SLOT_COUNT as u64) | slot;
+            class_bits + random_bits * SLOT_COUNT as u64 + u64::from(transaction.slots.start);
         let timeout_at = transaction.runtime.uptime + LOOKUP_TIMEOUT;
         self.pending.insert((account, lookup_id), (purpose, timeout_at));
         transaction.outputs.push(Output::LookUp { lookup_id, account });
@@ -121,6 +133,8 @@ impl Purpose {
     }
 }
 
+const LIVE_LOOKUP_FLAG: u64 = 1 << 63;
+const BACKLOG_LOOKUP_FLAG: u64 = 1 << 62;
 const MAX_LOOKUPS: usize = 16_384;
 const MAX_TIMEOUTS_PER_TICK: usize = 1024;
 const LOOKUP_TIMEOUT: Duration = Duration::from_secs(8);

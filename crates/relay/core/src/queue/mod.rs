@@ -3,6 +3,7 @@
 //! Only two orders are promised: that of one account's requests, and that of an [`Input::Barrier`]
 //! after the earlier claims and departures. `C` is what the runtime holds for an input.
 
+mod fair;
 mod parked;
 mod requests;
 #[cfg(test)]
@@ -11,9 +12,11 @@ mod tests;
 use std::collections::VecDeque;
 use std::time::Duration;
 
+use self::fair::FairQueue;
 pub use self::parked::ParkedInputs;
 use self::requests::{MAX_BATCH_REQUESTS, RequestQueue};
 use crate::Input;
+use crate::lookup::is_backlog_lookup;
 
 /// The inputs that wait for a partition.
 ///
@@ -22,17 +25,20 @@ use crate::Input;
 pub struct InputQueue<C> {
     /// Claims, departures and barriers. Their sender waits for a barrier after each page of them.
     control_inputs: VecDeque<(Input, C)>,
-    other_inputs: VecDeque<(Input, C)>,
-    backlog_inputs: VecDeque<(Input, C)>,
+    other_inputs: FairQueue<C>,
+    backlog_inputs: FairQueue<C>,
     requests: RequestQueue<C>,
 }
+
+/// Inputs, and the completion of each.
+type Batch<C> = (Vec<Input>, Vec<C>);
 
 impl<C> Default for InputQueue<C> {
     fn default() -> Self {
         Self {
             control_inputs: VecDeque::new(),
-            other_inputs: VecDeque::new(),
-            backlog_inputs: VecDeque::new(),
+            other_inputs: FairQueue::default(),
+            backlog_inputs: FairQueue::default(),
             requests: RequestQueue::default(),
         }
     }
@@ -47,45 +53,46 @@ impl<C> InputQueue<C> {
             | Input::Place { .. }
             | Input::MoveOrRecover { .. }
             | Input::GetKeys { .. } => {
-                return self.requests.push_request(Box::new(input), completion, now);
+                return self.requests.push_request(input, completion, now);
             }
             Input::Peer { message, .. } if message.is_backlog() => &mut self.backlog_inputs,
-            input if is_control_input(input) => &mut self.control_inputs,
+            &Input::LookedUp { lookup_id, .. } if is_backlog_lookup(lookup_id) => {
+                &mut self.backlog_inputs
+            }
+            _ if is_control_input(&input) => {
+                self.control_inputs.push_back((input, completion));
+                return Ok(());
+            }
             _ => &mut self.other_inputs,
         };
-        queue.push_back((input, completion));
+        queue.push_input(input, completion);
         Ok(())
     }
 
     /// Takes every control input, and a bounded number from each other class, so that none starves.
-    pub fn take_batch(&mut self) -> (Vec<Input>, Vec<C>) {
-        let other_count = self.other_inputs.len().min(MAX_BATCH_OTHER_INPUTS);
-        let backlog_count = self.backlog_inputs.len().min(MAX_BATCH_BACKLOG_INPUTS);
-        let (mut inputs, mut completions): (Vec<_>, Vec<_>) =
-            (std::mem::take(&mut self.control_inputs).into_iter())
-                .chain(self.other_inputs.drain(..other_count))
-                .chain(self.backlog_inputs.drain(..backlog_count))
-                .unzip();
-        self.requests.take_requests(|input, completion| {
-            inputs.push(*input);
-            completions.push(completion);
-        });
-        shrink_drained_queue(&mut self.other_inputs);
-        shrink_drained_queue(&mut self.backlog_inputs);
-        (inputs, completions)
+    pub fn take_batch(&mut self) -> Batch<C> {
+        let capacity = self.count_inputs().min(MAX_IDLE_CAPACITY);
+        let mut batch = (Vec::with_capacity(capacity), Vec::with_capacity(capacity));
+        batch.extend(std::mem::take(&mut self.control_inputs));
+        self.other_inputs.take_inputs(MAX_BATCH_OTHER_INPUTS, &mut batch);
+        self.requests.take_requests(&mut batch);
+        let has_live_inputs = !batch.0.is_empty();
+        let max_count = MAX_BATCH_BACKLOG_INPUTS / if has_live_inputs { 4 } else { 1 };
+        self.backlog_inputs.take_inputs(max_count, &mut batch);
+        batch
     }
 
     /// Returns the number of queued inputs.
     pub fn count_inputs(&self) -> usize {
         self.control_inputs.len()
-            + self.other_inputs.len()
-            + self.backlog_inputs.len()
+            + self.other_inputs.count_inputs()
+            + self.backlog_inputs.count_inputs()
             + self.requests.count_requests()
     }
 
     /// Returns the value of [`crate::RuntimeStatus::has_waiting_inputs`].
     pub fn has_waiting_inputs(&self) -> bool {
-        !self.other_inputs.is_empty()
+        self.other_inputs.count_inputs() > 0
     }
 }
 
@@ -104,5 +111,6 @@ fn shrink_drained_queue<T>(queue: &mut VecDeque<T>) {
 /// A submit leads to a verdict, and typically a delivery arrives for it too.
 const MAX_BATCH_OTHER_INPUTS: usize = 2 * MAX_BATCH_REQUESTS;
 /// Twice what a poll sends, because received backlog waits in memory and unsent backlog on disk.
+/// A batch with other inputs takes a quarter of it, since their outputs wait for the whole batch.
 const MAX_BATCH_BACKLOG_INPUTS: usize = 512;
 const MAX_IDLE_CAPACITY: usize = 1024;

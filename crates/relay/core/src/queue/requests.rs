@@ -3,17 +3,20 @@
 //! A refused device backs off and restarts with one submit, so refusals during every short stall
 //! would lock the busiest devices out. They are therefore a last resort. See `journal/overload-tail.md`.
 
+use std::collections::VecDeque;
 use std::collections::hash_map::Entry;
-use std::collections::{HashMap, VecDeque};
 use std::time::Duration;
 
 use vireo_protocol::{AccountId, AccountRequest, encode};
 
-use super::{MAX_IDLE_CAPACITY, shrink_drained_queue};
+use super::{Batch, shrink_drained_queue};
 use crate::Input;
+use crate::unordered_map::UnorderedMap;
 
 pub(super) struct RequestQueue<C> {
-    accounts: HashMap<AccountId, AccountQueue<C>>,
+    /// All requests, for as long as they are so few and recent that the next batch takes them.
+    arrivals: Vec<QueuedRequest<C>>,
+    accounts: UnorderedMap<AccountId, AccountQueue<C>>,
     /// Each account, under the class of its first request, with the time at which it joined.
     turns: [VecDeque<(AccountId, Duration)>; 2],
     request_count: usize,
@@ -27,11 +30,17 @@ struct AccountQueue<C> {
 }
 
 struct QueuedRequest<C> {
-    input: Box<Input>,
+    input: Input,
     completion: C,
     class: Class,
     byte_count: usize,
     queued_at: Duration,
+}
+
+impl<C> QueuedRequest<C> {
+    fn account(&self) -> AccountId {
+        self.input.account().expect("a request names its account")
+    }
 }
 
 /// Submits have their own turns, so that devices can log in, read and acknowledge under overload.
@@ -44,7 +53,8 @@ enum Class {
 impl<C> Default for RequestQueue<C> {
     fn default() -> Self {
         Self {
-            accounts: HashMap::new(),
+            arrivals: Vec::new(),
+            accounts: UnorderedMap::default(),
             turns: Default::default(),
             request_count: 0,
             byte_count: 0,
@@ -58,66 +68,79 @@ impl<C> RequestQueue<C> {
         self.request_count
     }
 
-    pub fn push_request(
-        &mut self,
-        input: Box<Input>,
-        completion: C,
-        now: Duration,
-    ) -> Result<(), C> {
+    pub fn push_request(&mut self, input: Input, completion: C, now: Duration) -> Result<(), C> {
         self.last_push_at = now;
-        let (class, max_bytes) = match *input {
-            Input::Request { request: AccountRequest::Submit(_), .. } => {
-                (Class::Submit, MAX_SUBMIT_BYTES)
-            }
-            _ => (Class::Other, MAX_REQUEST_BYTES),
+        let class = match input {
+            Input::Request { request: AccountRequest::Submit(_), .. } => Class::Submit,
+            _ => Class::Other,
         };
-        let is_late = |time: Duration| class == Class::Submit && now > time + MAX_SUBMIT_DELAY;
-        let turns = &mut self.turns[class as usize];
-        if self.byte_count >= max_bytes || turns.front().is_some_and(|&(_, time)| is_late(time)) {
-            return Err(completion);
-        }
-        let account = input.account().expect("a request names its account");
-        let queue = self.accounts.entry(account).or_insert_with(|| {
-            turns.push_back((account, now));
-            AccountQueue { requests: VecDeque::with_capacity(2), byte_count: 0 }
-        });
-        if queue.byte_count >= max_bytes / ACCOUNT_SHARE_DIVISOR
-            || queue.requests.front().is_some_and(|first| is_late(first.queued_at))
-        {
-            return Err(completion);
-        }
         let byte_count = get_request_bytes(&input);
-        queue.requests.push_back(QueuedRequest {
-            input,
-            completion,
-            class,
-            byte_count,
-            queued_at: now,
-        });
-        queue.byte_count += byte_count;
+        let request = QueuedRequest { input, completion, class, byte_count, queued_at: now };
+        let is_short = self.accounts.is_empty()
+            && self.request_count < MAX_BATCH_REQUESTS
+            && self.byte_count < MAX_TURN_BYTES
+            && self.arrivals.first().is_none_or(|first| now <= first.queued_at + MAX_SUBMIT_DELAY);
+        if is_short {
+            self.arrivals.push(request);
+        } else {
+            std::mem::take(&mut self.arrivals)
+                .into_iter()
+                .for_each(|item| self.add_to_account(item));
+            if self.is_overloaded(&request) {
+                return Err(request.completion);
+            }
+            self.add_to_account(request);
+        }
         self.byte_count += byte_count;
         self.request_count += 1;
         Ok(())
     }
 
-    /// Passes the requests of the next batch to `take`.
-    pub fn take_requests(&mut self, mut take: impl FnMut(Box<Input>, C)) {
+    /// Returns whether `request` would exceed a size, or is a submit behind one that has waited long.
+    fn is_overloaded(&self, request: &QueuedRequest<C>) -> bool {
+        let is_submit = request.class == Class::Submit;
+        let max_bytes = if is_submit { MAX_SUBMIT_BYTES } else { MAX_REQUEST_BYTES };
+        let is_late = |time: Duration| is_submit && request.queued_at > time + MAX_SUBMIT_DELAY;
+        self.byte_count >= max_bytes
+            || self.turns[request.class as usize].front().is_some_and(|&(_, time)| is_late(time))
+            || self.accounts.get(&request.account()).is_some_and(|queue| {
+                queue.byte_count >= max_bytes / ACCOUNT_SHARE_DIVISOR
+                    || is_late(queue.requests[0].queued_at)
+            })
+    }
+
+    fn add_to_account(&mut self, request: QueuedRequest<C>) {
+        let account = request.account();
+        let queue = self.accounts.entry(account).or_insert_with(|| {
+            self.turns[request.class as usize].push_back((account, request.queued_at));
+            AccountQueue { requests: VecDeque::with_capacity(1), byte_count: 0 }
+        });
+        queue.byte_count += request.byte_count;
+        queue.requests.push_back(request);
+    }
+
+    /// Adds the requests of the next batch to `batch`.
+    pub fn take_requests(&mut self, batch: &mut Batch<C>) {
+        if self.accounts.is_empty() {
+            batch
+                .extend(self.arrivals.drain(..).map(|request| (request.input, request.completion)));
+            (self.request_count, self.byte_count) = (0, 0);
+            return;
+        }
         for class in [Class::Other, Class::Submit] {
             let min_remaining_count = self.request_count.saturating_sub(MAX_BATCH_REQUESTS);
             while self.request_count > min_remaining_count
                 && let Some((account, _)) = self.turns[class as usize].pop_front()
             {
-                self.serve_account(account, &mut take);
+                self.serve_account(account, batch);
             }
             shrink_drained_queue(&mut self.turns[class as usize]);
         }
-        if self.request_count == 0 {
-            self.accounts.shrink_to(MAX_IDLE_CAPACITY);
-        }
+        self.accounts.shrink_if_sparse();
     }
 
     /// A turn of the class `Other` ends at the first submit.
-    fn serve_account(&mut self, account: AccountId, take: &mut impl FnMut(Box<Input>, C)) {
+    fn serve_account(&mut self, account: AccountId, batch: &mut Batch<C>) {
         let Entry::Occupied(mut entry) = self.accounts.entry(account) else {
             unreachable!("an account with a turn has requests")
         };
@@ -130,7 +153,7 @@ impl<C> RequestQueue<C> {
         {
             byte_count += request.byte_count;
             self.request_count -= 1;
-            take(request.input, request.completion);
+            batch.extend([(request.input, request.completion)]);
         }
         queue.byte_count -= byte_count;
         self.byte_count -= byte_count;
@@ -146,6 +169,7 @@ fn get_request_bytes(input: &Input) -> usize {
         Input::Request { request: AccountRequest::Submit(submit), .. } => {
             submit.envelope.byte_count()
         }
+        Input::Request { request: AccountRequest::Acknowledge(_), .. } => 0,
         Input::Request { request, .. } => encode(request).len(),
         Input::Place { placement, settings, .. } => encode(&(placement, settings)).len(),
         Input::MoveOrRecover { request, .. } => encode(request).len(),

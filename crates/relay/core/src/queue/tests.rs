@@ -1,6 +1,6 @@
 use vireo_protocol::{
-    AccountId, AccountRequest, DeviceId, Envelope, FederationId, FlowId, Message, MessageKey,
-    RelayId, Route, SecretKey, Signature, Submit, Verify,
+    AccountId, AccountRequest, DeviceId, Envelope, FederationId, FlowId, FlowReply, Message,
+    MessageKey, PeerMessage, RelayId, Route, SecretKey, Signature, Submit, Verdict, Verify,
 };
 
 use super::requests::MAX_REQUEST_BYTES;
@@ -46,6 +46,31 @@ fn busy_account_neither_delays_nor_displaces_others_and_keeps_its_order() {
         completions.extend(queue.take_batch().1);
     }
     assert!(completions.into_iter().flatten().eq(0..busy_count.unwrap()));
+}
+
+#[test]
+fn peer_messages_of_a_busy_account_delay_no_others_and_keep_their_order() {
+    let mut queue = InputQueue::default();
+    let create_verdict = |sender| {
+        let flow = FlowId { sender, device: DeviceId([0; 32]), recipient: sender };
+        let (key, verdict) = (MessageKey::MIN, Verdict::Delivered);
+        let reply = FlowReply { flow, key, incarnation: 1, attempt: 0, verdict };
+        Input::Peer { peer: RelayId([1; 32]), message: PeerMessage::FlowReply(reply) }
+    };
+    let mut completions = Vec::new();
+    for index in 0..10_000 {
+        queue.push_input(create_verdict(create_account(0)), Some(index), Duration::ZERO).unwrap();
+        if index % 2000 == 1999 {
+            queue.push_input(create_verdict(create_account(1)), None, Duration::ZERO).unwrap();
+            let batch = queue.take_batch().1;
+            assert!(batch[..=fair::MAX_TURN_INPUTS].contains(&None), "after {index} inputs");
+            completions.extend(batch);
+        }
+    }
+    while queue.count_inputs() > 0 {
+        completions.extend(queue.take_batch().1);
+    }
+    assert!(completions.into_iter().flatten().eq(0..10_000));
 }
 
 #[test]

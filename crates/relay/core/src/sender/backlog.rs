@@ -7,7 +7,7 @@ use vireo_protocol::RelayId;
 use vireo_reliability::Backoff;
 use vireo_state::ReadError;
 
-use super::scheduler::Scheduler;
+use super::scheduler::{PROBE_WINDOW, Scheduler};
 use crate::store::{OutboxId, OutgoingFlow, build_queue_prefix};
 use crate::transaction::Transaction;
 use crate::{LinkState, Result, TrafficClass};
@@ -23,6 +23,8 @@ pub(super) struct Backlog {
     resume_at: Duration,
     /// The number of consecutive scans that left a flow on disk.
     scan_count: u32,
+    /// Until when flows are loaded with a window of one message, because the peer has refused one.
+    probe_until: Duration,
     pub was_unreachable: bool,
 }
 
@@ -39,6 +41,18 @@ impl Backlog {
             self.scan_count = 0;
         }
         is_active
+    }
+
+    pub fn record_refusal(&mut self, uptime: Duration) {
+        self.probe_until = uptime + 2 * MAX_SCAN_INTERVAL;
+    }
+
+    /// Ends the backoff, because a flow has been left on disk that has not failed.
+    pub fn record_overflow(&mut self) {
+        if self.cursor.is_none() && self.scan_count > 1 {
+            self.resume_at = Duration::ZERO;
+        }
+        self.scan_count = 0;
     }
 
     /// Lets the scan in progress read its next page at once.
@@ -91,7 +105,14 @@ impl Scheduler {
         backlog.is_scan_needed =
             result.is_err() || (backlog.is_scan_needed && backlog.cursor.is_some());
         let (ids, cursor) = result.unwrap_or_default();
-        ids.iter().for_each(|id| self.load_flow(*id, peer, TrafficClass::Backlog, false));
+        let is_probing = uptime < backlog.probe_until;
+        for &id in &ids {
+            let is_loaded = self.flows.contains_key(&id);
+            self.load_flow(id, peer, TrafficClass::Backlog, false);
+            if let Some(flow) = self.flows.get_mut(&id).filter(|_| is_probing && !is_loaded) {
+                flow.window = PROBE_WINDOW;
+            }
+        }
         let unreachable_peer_count = self.unreachable_peer_count;
         let backlog = self.get_backlog(peer);
         backlog.cursor = cursor;

@@ -1,5 +1,6 @@
 //! The sender's side of a flow, from submit to verdict.
 
+mod account_shares;
 mod backlog;
 mod expiry;
 mod invalid_envelopes;

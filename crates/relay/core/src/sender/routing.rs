@@ -68,7 +68,7 @@ impl Scheduler {
         if let Some(loaded) = self.unload_flow(id) {
             // The peer's other flows may have moved too.
             self.get_backlog(loaded.peer).skip_page_delay();
-            self.load_flow(id, outbox.flow.peer(), loaded.class, true);
+            self.load_flow(id, outbox.flow.peer(), loaded.origin, true);
             if loaded.in_flight.is_empty() {
                 self.change_unsent(id, |unsent, _| *unsent = loaded.unsent);
             }
@@ -81,7 +81,11 @@ impl Scheduler {
         self.clear_in_flight(outbox.id);
         let loaded = self.get_loaded_flow(outbox.id);
         (loaded.phase, loaded.timeout_at) = (Phase::LookingUp, Some(timeout_at));
-        let purpose = Purpose::RouteFlow { id: outbox.id, last_key: outbox.flow.last_key };
+        let purpose = Purpose::RouteFlow {
+            id: outbox.id,
+            last_key: outbox.flow.last_key,
+            class: loaded.class,
+        };
         outbox.account.transaction.start_lookup(outbox.id.flow.recipient, purpose);
     }
 

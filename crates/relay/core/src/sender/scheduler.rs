@@ -7,6 +7,7 @@ use std::collections::{BTreeSet, VecDeque};
 use std::ops::Range;
 use std::time::Duration;
 
+use super::account_shares::AccountShares;
 use super::backlog::Backlog;
 use super::invalid_envelopes::FaultySenders;
 use super::outbox::OutboxEntry;
@@ -43,6 +44,9 @@ pub(crate) struct Scheduler {
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub(super) struct LoadedFlow {
     pub peer: RelayId,
+    /// Whether a submit or a scan has loaded the flow, each of which has its own limit.
+    pub origin: TrafficClass,
+    /// `origin`, or `Backlog` if one of the flow's accounts has exceeded its share.
     pub class: TrafficClass,
     pub phase: Phase,
     /// The messages sent in this attempt: always a prefix of the flow's unresolved messages.
@@ -74,6 +78,7 @@ pub(super) enum Phase {
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
 pub(super) struct PeerQueue {
     classes: [ClassQueue; 2],
+    shares: AccountShares,
     pub backlog: Backlog,
     pub route_check: RouteCheck,
 }
@@ -83,6 +88,7 @@ struct ClassQueue {
     /// The flows that may have something to send, in round-robin order. Entries of flows that were
     /// unloaded in the meantime are skipped.
     ready_flows: VecDeque<OutboxId>,
+    /// The number of flows with this `origin`.
     loaded_count: usize,
     is_runnable: bool,
 }
@@ -117,16 +123,19 @@ impl Scheduler {
     /// Marks a flow as having something to send, or leaves it to the backlog if the window is full.
     ///
     /// `is_new` says that the flow has no earlier unresolved message, and so is probably not blocked.
-    pub fn load_flow(&mut self, id: OutboxId, peer: RelayId, class: TrafficClass, is_new: bool) {
+    pub fn load_flow(&mut self, id: OutboxId, peer: RelayId, origin: TrafficClass, is_new: bool) {
         // A flow that expiry has emptied stays loaded, and its next submit may adopt another route.
         if self.flows.get(&id).is_none_or(|flow| flow.peer != peer) {
             self.unload_flow(id);
-            if self.count_free_entries(peer, class) == 0 {
+            let Some(class) = self.reserve_entry(id, peer, origin) else {
+                if origin == TrafficClass::Live && is_new {
+                    self.get_backlog(peer).record_overflow();
+                }
                 return self.request_scan(peer);
-            }
-            self.get_class_queue(peer, class).loaded_count += 1;
+            };
             let flow = LoadedFlow {
                 peer,
+                origin,
                 class,
                 phase: Phase::Delivering,
                 in_flight: VecDeque::new(),
@@ -143,6 +152,29 @@ impl Scheduler {
             self.flows.insert(id, flow);
         }
         self.mark_ready(id);
+    }
+
+    /// Counts a flow that is being loaded, and returns its class; none if it does not fit.
+    fn reserve_entry(
+        &mut self,
+        id: OutboxId,
+        peer: RelayId,
+        origin: TrafficClass,
+    ) -> Option<TrafficClass> {
+        let free_count = self.count_free_entries(peer, origin);
+        // Flows beyond their account's share leave a quarter of each limit to the others.
+        let has_spare_entries =
+            free_count > MAX_LIVE_FLOWS_PER_PEER / 4 && self.flows.len() < MAX_LOADED_FLOWS / 4 * 3;
+        let queue = self.peers.entry(peer).or_default();
+        let class = match origin {
+            _ if free_count == 0 => return None,
+            TrafficClass::Backlog => origin,
+            TrafficClass::Live if queue.shares.try_add_flow(id.flow) => origin,
+            TrafficClass::Live if has_spare_entries => TrafficClass::Backlog,
+            TrafficClass::Live => return None,
+        };
+        queue.classes[origin as usize].loaded_count += 1;
+        Some(class)
     }
 
     /// Calls `change` with the unsent messages of a loaded flow, and the number of those in flight.
@@ -204,9 +236,11 @@ impl Scheduler {
     pub(super) fn unload_flow(&mut self, id: OutboxId) -> Option<LoadedFlow> {
         let flow = self.flows.remove(&id)?;
         self.unsent_bytes -= flow.unsent.count_bytes();
-        self.get_class_queue(flow.peer, flow.class).loaded_count -= 1;
-        if flow.class == TrafficClass::Backlog {
-            self.mark_runnable(flow.peer, flow.class);
+        let queue = self.peers.entry(flow.peer).or_default();
+        queue.classes[flow.origin as usize].loaded_count -= 1;
+        match flow.class {
+            TrafficClass::Live => queue.shares.remove_flow(id.flow),
+            TrafficClass::Backlog => self.mark_runnable(flow.peer, flow.class),
         }
         Some(flow)
     }
@@ -327,5 +361,7 @@ const MAX_BACKLOG_FLOWS_PER_PEER: usize = 2048;
 /// For each partition: over a second of its messages. A tick may exceed it by those that it handles.
 const MAX_UNSENT_BYTES: usize = 8 << 20;
 const NEW_FLOW_WINDOW: usize = 2048;
-/// Small, so that probing a blocked flow retransmits little. Each verdict widens it.
+/// For a flow whose earlier messages may have been refused. Each verdict widens it.
 pub(super) const RETRY_WINDOW: usize = 8;
+/// After a refusal. The peer would answer each further message with `OutOfOrder`.
+pub(super) const PROBE_WINDOW: usize = 1;

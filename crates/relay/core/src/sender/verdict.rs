@@ -9,7 +9,7 @@ use vireo_protocol::{
 use vireo_reliability::Backoff;
 
 use super::outbox::Outbox;
-use super::scheduler::{Phase, RETRY_WINDOW, Scheduler};
+use super::scheduler::{LoadedFlow, PROBE_WINDOW, Phase, RETRY_WINDOW, Scheduler};
 use super::transmit::REPLY_TIMEOUT;
 use crate::account::HostingState;
 use crate::transaction::Transaction;
@@ -142,11 +142,14 @@ impl Scheduler {
         let id = outbox.id;
         let uptime = outbox.account.transaction.runtime.uptime;
         let loaded = self.get_loaded_flow(id);
-        let (peer, class, failure_count) = (loaded.peer, loaded.class, loaded.failure_count);
+        let LoadedFlow { peer, origin, failure_count, .. } = *loaded;
         loaded.failure_count += 1;
+        if !policy.is_transient {
+            self.get_backlog(peer).record_refusal(uptime);
+        }
         // A refused backlog flow leaves early, so that it cannot block the scan of its peer.
         let is_evicted = failure_count >= policy.max_failure_count
-            || (class == TrafficClass::Backlog
+            || (origin == TrafficClass::Backlog
                 && (!policy.is_transient || (failure_count >= 2 && self.is_scan_blocked(peer))));
         if is_evicted || failure_count >= 2 {
             // A home that is cut off from the directory cannot tell that the account has left.
@@ -160,6 +163,9 @@ impl Scheduler {
             uptime + Backoff::new(policy.initial_delay, MAX_FLOW_DELAY).compute_delay(exponent)
         });
         self.restart_flow(id, retry_at);
+        if retry_at.is_some() {
+            self.get_loaded_flow(id).window = PROBE_WINDOW;
+        }
     }
 }
 
