@@ -7,13 +7,13 @@ mod record;
 
 libfuzzer_sys::fuzz_target!(|input: (u64, Vec<(u16, u8)>, &[u8])| {
     let (index, changes, payload) = input;
-    // An index has 63 bits.
-    let index = index >> 1;
+    // An index has 60 bits.
+    let index = index >> 4;
     let _ = record::decode_record(&mut &*payload, index);
-    let _ = record::find_highest_index(&mut &*payload);
+    let _ = record::scan_tail(&mut &*payload);
 
     let mut sectors = Vec::new();
-    record::encode_record(index, payload, &mut sectors);
+    record::encode_record(index, payload.len() % 8, [payload, &[]], &mut sectors);
     let length = sectors.len();
     assert_eq!(
         length.next_multiple_of(record::BLOCK_BYTES) as u64,

@@ -1,8 +1,10 @@
 //! Answers the requests of one connection, in order.
 
+use std::collections::VecDeque;
 use std::os::fd::AsFd;
 use std::time::Duration;
 
+use futures_util::future::OptionFuture;
 use futures_util::{FutureExt, SinkExt, StreamExt};
 use tokio::net::TcpStream;
 use tokio::time::{Instant, sleep};
@@ -15,8 +17,10 @@ use vireo_protocol::mirror::{
     SegmentHandle,
 };
 use vireo_reliability::ProgressReporter;
+use vireo_storage::MAX_OVERLAPPED_WRITES;
 use vireo_transport::{Arrival, FrameCodec, MonitoredStream, ServerStream};
 
+use crate::disk::SyncTicket;
 use crate::service::Service;
 use crate::transfer::Upload;
 
@@ -28,6 +32,8 @@ pub(crate) struct Connection<'a> {
     /// If the client is the exporter of `source`: the epoch to which its takeover raised the register.
     pub export_epoch: Option<u64>,
     admitted_handle: Option<SegmentHandle>,
+    /// The answers that wait for the disk, in order.
+    pending_answers: VecDeque<(SyncTicket, MirrorResponse)>,
 }
 
 pub(crate) async fn serve_connection(
@@ -48,10 +54,23 @@ pub(crate) async fn serve_connection(
         upload: None,
         export_epoch: None,
         admitted_handle: None,
+        pending_answers: VecDeque::new(),
     };
     let mut reporter = ProgressReporter::default();
     loop {
-        match monitor.wait_for_arrival(connection.frames.next()).await {
+        let Connection { frames, pending_answers, .. } = &mut connection;
+        let next_ticket = pending_answers.front().map(|(ticket, _)| ticket.wait_for_writes());
+        let arrival = tokio::select! {
+            biased;
+            Some(_) = OptionFuture::from(next_ticket) => None,
+            arrival = monitor.wait_for_arrival(frames.next()),
+                if pending_answers.len() < MAX_OVERLAPPED_WRITES => Some(arrival),
+        };
+        let Some(arrival) = arrival else {
+            connection.send_next_answer().await?;
+            continue;
+        };
+        match arrival {
             Arrival::Complete(None) => return Ok(()),
             Arrival::Complete(Some(request)) => connection.answer_batch(request?).await?,
             Arrival::Partial if reporter.record_arrival(Instant::now()) => {
@@ -121,7 +140,8 @@ impl Connection<'_> {
             // Lets the other sources add their appends to this sync.
             tokio::task::yield_now().await;
         }
-        self.send_durably(MirrorResponse::Synced { sequence, append_count }).await?;
+        let answer = MirrorResponse::Synced { sequence, append_count };
+        self.pending_answers.push_back((service.start_sync()?, answer));
         let delay =
             service.bandwidth.borrow_mut().record_append(self.source, byte_count, Instant::now());
         self.report_throttling(delay).await?;
@@ -129,6 +149,7 @@ impl Connection<'_> {
     }
 
     async fn handle_request(&mut self, request: MirrorRequest) -> anyhow::Result<MirrorResponse> {
+        self.send_pending_answers().await?;
         self.authorize_request(&request)?;
         let (service, source) = (self.service, self.source);
         let list_segments = || {
@@ -199,6 +220,9 @@ impl Connection<'_> {
 
     /// Waits for `delay`, and keeps the source from taking that for a failure.
     async fn report_throttling(&mut self, mut delay: Duration) -> anyhow::Result<()> {
+        if !delay.is_zero() {
+            self.send_pending_answers().await?;
+        }
         while delay > THROTTLING_REPORT_INTERVAL {
             sleep(THROTTLING_REPORT_INTERVAL).await;
             self.frames.send(MirrorResponse::Progress).await?;
@@ -211,7 +235,20 @@ impl Connection<'_> {
     }
 
     async fn send_durably(&mut self, response: MirrorResponse) -> anyhow::Result<()> {
-        self.service.sync_disk()?;
+        self.pending_answers.push_back((self.service.start_sync()?, response));
+        self.send_pending_answers().await
+    }
+
+    async fn send_pending_answers(&mut self) -> anyhow::Result<()> {
+        while !self.pending_answers.is_empty() {
+            self.send_next_answer().await?;
+        }
+        Ok(())
+    }
+
+    async fn send_next_answer(&mut self) -> anyhow::Result<()> {
+        let Some((ticket, response)) = self.pending_answers.pop_front() else { return Ok(()) };
+        self.service.finish_sync(&ticket).await?;
         Ok(self.frames.send(response).await?)
     }
 

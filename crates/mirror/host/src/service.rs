@@ -20,7 +20,7 @@ use vireo_transport::Accepted;
 use crate::admission::Client;
 use crate::bandwidth::BandwidthLimiter;
 use crate::config::Limits;
-use crate::disk::Disk;
+use crate::disk::{Disk, SyncTicket};
 use crate::headroom::Headroom;
 use crate::{Shared, maintenance};
 
@@ -111,15 +111,21 @@ impl Service {
         })
     }
 
-    /// Makes every change durable. It blocks the thread, so that the requests that arrive meanwhile
-    /// share the next sync, and so that a mirror with a stalled disk answers nothing.
-    pub fn sync_disk(&self) -> Result<(), StoreError> {
+    /// Starts to make every change durable. That blocks the thread unless only overlapped writes
+    /// remain, so that the requests that arrive meanwhile share the next sync. Every answer waits for a
+    /// ticket, so a mirror with a stalled disk answers nothing.
+    pub fn start_sync(&self) -> Result<SyncTicket, StoreError> {
         let mut disk = self.disk.borrow_mut();
-        let result = disk.sync();
+        let result = disk.start_sync();
         if result.is_err() || disk.needs_new_catalog() {
             self.disk_changed.notify_one();
         }
         result
+    }
+
+    /// Resolves once the changes before `ticket` are durable.
+    pub async fn finish_sync(&self, ticket: &SyncTicket) -> Result<(), StoreError> {
+        ticket.wait_for_writes().await.inspect_err(|_| self.disk_changed.notify_one())
     }
 
     /// Adjusts the quota to the free disk space, and publishes the status.

@@ -1,5 +1,5 @@
 //! The commit path: each group goes to the local log and to the links at once, and is applied when
-//! both have it. The next group waits for the local disk only.
+//! both have it. The next group does not wait for the mirrors.
 
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -12,7 +12,7 @@ use tokio::time::Instant;
 use vireo_mirror_rules::{ChainKey, LocalLog, Record, Source};
 use vireo_protocol::mirror::{FRAME_BLOCK_BYTES, LogPosition, SegmentId};
 use vireo_storage::{
-    CommitError, CommitLog, CommitQueue, Database, FORMAT_MARKER, Group, StoreError,
+    CommitError, CommitLog, CommitQueue, Database, FORMAT_MARKER, Group, GroupHandler, StoreError,
 };
 
 use crate::local::add_head;
@@ -181,7 +181,7 @@ impl Pipeline {
     }
 
     fn write_log(
-        &self,
+        self: &Arc<Self>,
         mut log: CommitLog,
         chain_key: &ChainKey,
         records: &WriterRecords,
@@ -189,7 +189,7 @@ impl Pipeline {
     ) -> Result<(), StoreError> {
         // A copy may have no part of this format, so its log must stop an earlier release too.
         let mut format_marker = Some(FORMAT_MARKER);
-        while let Some(group) = self.queue.take_group() {
+        log.write_groups(&self.queue, self, |group| {
             let payload = (!group.payload().is_empty()).then(|| match format_marker.take() {
                 Some(marker) => [&[marker], &group.payload()[..]].concat().into(),
                 None => group.payload().clone(),
@@ -199,10 +199,11 @@ impl Pipeline {
                 head.tail = record.position();
                 (head.tail.index, add_head(&[], head))
             });
-            let batch = record.as_ref().map(|record| add_head(record.payload(), head));
+            let parts = (record.as_ref().zip(commit.as_ref()))
+                .map(|(record, (_, head))| [record.payload().clone(), head.clone()]);
             let mut state = self.state.lock();
             if state.is_closed {
-                break;
+                return None;
             }
             if commit.is_some() {
                 records.store_tail(head);
@@ -214,13 +215,8 @@ impl Pipeline {
             state.groups.push_back(PendingGroup { sequence, group, commit });
             drop(state);
             self.entry_added.send_replace(());
-            match batch {
-                Some(batch) => log.append(&batch).map(drop)?,
-                None => log.purge_checkpointed()?,
-            }
-            self.update_rules(|rules| rules.handle_local_sync(sequence));
-        }
-        Ok(())
+            Some((sequence, parts.unwrap_or_default()))
+        })
     }
 
     fn apply_groups(&self) -> Result<(), StoreError> {
@@ -287,6 +283,20 @@ impl Pipeline {
         drop(state);
         self.confirmed.notify_one();
         groups.into_iter().for_each(|pending| pending.group.complete(Err(error.clone())));
+    }
+}
+
+impl GroupHandler for Pipeline {
+    type Entry = u64;
+
+    fn finish_group(
+        &self,
+        sequence: u64,
+        result: Result<u64, StoreError>,
+    ) -> Result<(), StoreError> {
+        self.close_on_error(result.map(drop))?;
+        self.update_rules(|rules| rules.handle_local_sync(sequence));
+        Ok(())
     }
 }
 

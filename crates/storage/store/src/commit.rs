@@ -191,6 +191,11 @@ impl CommitQueue {
         }
     }
 
+    /// Returns the length of the commits that are in no group yet.
+    pub(crate) fn get_queued_bytes(&self) -> usize {
+        self.0.state.lock().schedule.get_queued_bytes()
+    }
+
     pub(crate) fn is_congested(&self) -> bool {
         self.0.pending_bytes.load(Ordering::Relaxed) > MAX_PENDING_BYTES
     }

@@ -1,10 +1,16 @@
 //! The write-ahead log of a single node's database.
 
 use std::ops::Range;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 
-use crate::{Database, Log, StoreError, remove_durably};
+use crate::log::RecordWrite;
+use crate::{
+    CommitQueue, Database, Group, Log, MAX_OVERLAPPED_WRITES, MIN_OVERLAPPED_BYTES,
+    OverlappedWrites, StoreError, remove_durably,
+};
 
 pub(crate) const LOG_DIRECTORY_NAME: &str = "log";
 
@@ -12,6 +18,20 @@ pub(crate) const LOG_DIRECTORY_NAME: &str = "log";
 pub struct CommitLog {
     log: Log,
     database: Database,
+}
+
+/// What a consumer does before and after [`CommitLog::write_groups`] logs a group.
+pub trait GroupHandler: Send + Sync + 'static {
+    /// What [`Self::finish_group`] needs to know of a group.
+    type Entry: Send + 'static;
+
+    /// Reports the index of the group's record once that is durable, or that of the last record for
+    /// a barrier. It is called in the order of the groups, on any thread.
+    fn finish_group(
+        &self,
+        entry: Self::Entry,
+        result: Result<u64, StoreError>,
+    ) -> Result<(), StoreError>;
 }
 
 impl CommitLog {
@@ -55,9 +75,84 @@ impl CommitLog {
         Ok(database.shared.retry_while_disk_full(|| log.append(payload))?.index)
     }
 
+    /// Logs the groups of `queue` until it closes, with several in flight if the disk is slow.
+    ///
+    /// `start_group` returns the two parts of a group's record, which are empty for a barrier, or
+    /// `None` to stop.
+    pub fn write_groups<Handler: GroupHandler>(
+        &mut self,
+        queue: &CommitQueue,
+        handler: &Arc<Handler>,
+        mut start_group: impl FnMut(Group) -> Option<(Handler::Entry, [Bytes; 2])>,
+    ) -> Result<(), StoreError> {
+        let (writes, mut started_at) = (OverlappedWrites::default(), Instant::now());
+        let mut write_next_group = || {
+            wait_for_turn(&writes, queue, started_at)?;
+            let Some((entry, parts)) = queue.take_group().and_then(&mut start_group) else {
+                return Ok(false);
+            };
+            started_at = Instant::now();
+            self.write_group(&writes, handler, entry, [&parts[0], &parts[1]]).map(|()| true)
+        };
+        let result =
+            std::iter::repeat_with(&mut write_next_group).find(|result| result != &Ok(true));
+        writes.wait_for_all().and(result.expect("the iterator is endless").map(drop))
+    }
+
+    fn write_group<Handler: GroupHandler>(
+        &mut self,
+        writes: &OverlappedWrites,
+        handler: &Arc<Handler>,
+        entry: Handler::Entry,
+        parts: [&[u8]; 2],
+    ) -> Result<(), StoreError> {
+        match self.start_record(writes, parts) {
+            Ok(RecordProgress::InFlight(write)) => {
+                let (shared, handler) = (self.database.shared.clone(), handler.clone());
+                let write = write.map(|write| {
+                    let shared = shared.clone();
+                    move || shared.retry_while_disk_full(|| write.write_record())
+                });
+                let index = self.log.next_index() - 1;
+                writes.spawn_write(&self.database.shared.directory, write, move |result| {
+                    let result = handler.finish_group(entry, result.map(|()| index));
+                    result.map_err(|error| shared.fail(error))
+                })
+            }
+            result => {
+                let result = writes.wait_for_all().and(result);
+                handler.finish_group(entry, result.map(|_| self.log.next_index() - 1))
+            }
+        }
+    }
+
+    fn start_record(
+        &mut self,
+        writes: &OverlappedWrites,
+        parts: [&[u8]; 2],
+    ) -> Result<RecordProgress, StoreError> {
+        self.purge_checkpointed()?;
+        let (lag, Self { log, database }) = (writes.count_unfinished()?, self);
+        if parts.iter().all(|part| part.is_empty()) {
+            return Ok(if lag > 0 {
+                RecordProgress::InFlight(None)
+            } else {
+                RecordProgress::Durable
+            });
+        }
+        if writes.get_slow_latency().is_some()
+            && let Some(write) =
+                database.shared.retry_while_disk_full(|| log.reserve_record(lag, parts))?
+        {
+            return Ok(RecordProgress::InFlight(Some(write)));
+        }
+        writes.run_write(|| database.shared.retry_while_disk_full(|| log.append_parts(parts)))?;
+        Ok(RecordProgress::Durable)
+    }
+
     /// Releases the commits that the last checkpoint covers. Call it for an empty commit too: a
     /// relay that refuses messages appends nothing, and may need the space of the spare segments.
-    pub fn purge_checkpointed(&mut self) -> Result<(), StoreError> {
+    fn purge_checkpointed(&mut self) -> Result<(), StoreError> {
         self.database.check_failure()?;
         self.log.purge_through(self.database.last_checkpoint().index)
     }
@@ -70,4 +165,33 @@ impl CommitLog {
         let files = Log::list_files(&database.shared.directory.join(LOG_DIRECTORY_NAME))?;
         files.iter().try_for_each(|path| remove_durably(path))
     }
+}
+
+enum RecordProgress {
+    Durable,
+    /// With the write that remains, unless the group is a barrier.
+    InFlight(Option<RecordWrite>),
+}
+
+/// Blocks until the next group may start. The previous one has started at `started_at`.
+fn wait_for_turn(
+    writes: &OverlappedWrites,
+    queue: &CommitQueue,
+    started_at: Instant,
+) -> Result<(), StoreError> {
+    while let unfinished_count @ 1.. = writes.count_unfinished()? {
+        // Writes that start together would also finish together, and leave a gap.
+        let interval = writes.get_slow_latency().unwrap_or_default() / MAX_OVERLAPPED_WRITES as u32;
+        let delay = interval.saturating_sub(started_at.elapsed());
+        if unfinished_count >= MAX_OVERLAPPED_WRITES {
+            writes.wait_for_any(Duration::MAX);
+        } else if !delay.is_zero() {
+            writes.wait_for_any(delay);
+        } else if queue.get_queued_bytes() < MIN_OVERLAPPED_BYTES {
+            writes.wait_for_any((interval / 2).max(Duration::from_millis(1)));
+        } else {
+            break;
+        }
+    }
+    Ok(())
 }

@@ -18,6 +18,7 @@ mod files;
 mod free_space;
 mod log;
 mod memtable;
+mod overlapped_writes;
 mod reclamation;
 mod restart_record;
 mod rows;
@@ -27,7 +28,7 @@ mod writer;
 pub use batch::{FORMAT_MARKER, append_put};
 pub use cold_reads::{FinishedLoad, Load, NonBlockingWriter};
 pub use commit::{CommitQueue, Group, Ticket, Urgency};
-pub use commit_log::CommitLog;
+pub use commit_log::{CommitLog, GroupHandler};
 pub use config::StoreConfig;
 pub use database::{
     CheckpointBatches, Database, FORMAT_VERSION, Position, Reader, Snapshot, Statistics,
@@ -41,6 +42,7 @@ pub use files::{
 };
 pub use free_space::{SweepThreshold, compute_reserved_bytes};
 pub use log::{Log, LogReader, RecordLocation, SurplusSegments, enable_direct_io, sync_and_evict};
+pub use overlapped_writes::{MAX_OVERLAPPED_WRITES, MIN_OVERLAPPED_BYTES, OverlappedWrites};
 pub use restart_record::{
     MAX_RESUMPTION_DELAY, RecordTime, RestartRecord, UPTIME_CLOCK, remove_restart_records,
 };

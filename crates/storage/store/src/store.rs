@@ -1,11 +1,15 @@
 //! A single node's store: a database whose commits are made durable in a local log.
 
 use std::path::Path;
+use std::sync::Arc;
 use std::thread::JoinHandle;
 
 use bytes::Bytes;
 
-use crate::{CommitError, CommitLog, CommitQueue, Database, StoreConfig, StoreError, Urgency};
+use crate::{
+    CommitError, CommitLog, CommitQueue, Database, Group, GroupHandler, StoreConfig, StoreError,
+    Urgency,
+};
 
 /// Dropping the store makes the queued commits durable and writes a checkpoint.
 pub struct Store {
@@ -69,21 +73,29 @@ impl Drop for Store {
 }
 
 fn run_log(mut log: CommitLog, database: &Database, queue: &CommitQueue) -> Result<(), StoreError> {
-    while let Some(group) = queue.take_group() {
-        let result = commit_payload(&mut log, database, group.payload());
-        group.complete(result.clone().map_err(|error| CommitError::Failed(error.to_string())));
-        result?;
-    }
+    log.write_groups(queue, &Arc::new(GroupApplier(database.clone())), |group| {
+        let parts = [group.payload().clone(), Bytes::new()];
+        Some((group, parts))
+    })?;
     database.write_checkpoint()
 }
 
-fn commit_payload(
-    log: &mut CommitLog,
-    database: &Database,
-    payload: &Bytes,
-) -> Result<(), StoreError> {
-    if payload.is_empty() {
-        return log.purge_checkpointed();
+/// Applies and completes each group as soon as it is in the log.
+struct GroupApplier(Database);
+
+impl GroupHandler for GroupApplier {
+    type Entry = Group;
+
+    fn finish_group(
+        &self,
+        group: Group,
+        result: Result<u64, StoreError>,
+    ) -> Result<(), StoreError> {
+        let result = result.and_then(|index| match group.payload().is_empty() {
+            true => Ok(()),
+            false => self.0.apply(index, group.payload(), Bytes::new()),
+        });
+        group.complete(result.clone().map_err(|error| CommitError::Failed(error.to_string())));
+        result
     }
-    database.apply(log.append(payload)?, payload, Bytes::new())
 }

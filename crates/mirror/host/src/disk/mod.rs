@@ -15,8 +15,8 @@ use vireo_mirror_rules::{
 use vireo_protocol::mirror::{Block, MirrorRefusal, SegmentHandle, SegmentId};
 use vireo_protocol::{Blob, Digest, RelayId, SecretKey, decode, encode};
 use vireo_storage::{
-    DirectoryLock, Log, MAX_RESUMPTION_DELAY, RestartRecord, StoreError, create_directory,
-    list_numbered_entries, read_checked_file, remove_durably, write_checked_file,
+    DirectoryLock, Log, MAX_RESUMPTION_DELAY, OverlappedWrites, RestartRecord, StoreError,
+    create_directory, list_numbered_entries, read_checked_file, remove_durably, write_checked_file,
 };
 
 use crate::block_file::{BlockReader, FILE_PREFIX, encode_block, get_file_path};
@@ -51,6 +51,19 @@ pub(crate) struct CatalogUpdate {
     next_journal_index: u64,
     journal_bytes: u64,
     catalog: Blob,
+}
+
+/// The direct writes that [`Disk::start_sync`] has left in flight.
+pub(crate) struct SyncTicket {
+    writes: OverlappedWrites,
+    write_count: u64,
+}
+
+impl SyncTicket {
+    /// Resolves once every change before the ticket is durable.
+    pub async fn wait_for_writes(&self) -> Result<(), StoreError> {
+        self.writes.await_count(self.write_count).await
+    }
 }
 
 /// When a change is written to the journal.
@@ -141,7 +154,7 @@ impl Disk {
     ) -> Result<Result<(), MirrorRefusal>, StoreError> {
         let byte_count: usize = blocks.iter().map(Block::get_max_encoded_length).sum();
         self.run_write(|disk| match disk.rules.open_segment(source, handle) {
-            Ok(key) if byte_count >= MIN_DIRECT_BYTES && !disk.has_old_format => {
+            Ok(key) if disk.direct.accepts_append(key, byte_count) && !disk.has_old_format => {
                 disk.direct.append_blocks(&mut disk.rules, key, blocks)
             }
             result => Ok(result.and_then(|key| disk.append_to_journal(key, blocks))),
@@ -156,9 +169,16 @@ impl Disk {
     ///
     /// On a full disk, changes that only remove data stay pending, so that reads continue.
     pub fn sync(&mut self) -> Result<(), StoreError> {
+        self.start_sync()?;
+        self.run_write(|disk| disk.direct.writes.wait_for_all())
+    }
+
+    /// Like [`Self::sync`], but does not wait for direct writes unless the journal must.
+    pub fn start_sync(&mut self) -> Result<SyncTicket, StoreError> {
         self.sync_journal(Priority::Deferred)?;
         self.store_restart_record();
-        Ok(())
+        let writes = self.direct.writes.clone();
+        Ok(SyncTicket { write_count: writes.get_started_count(), writes })
     }
 
     fn store_restart_record(&mut self) {
@@ -272,7 +292,7 @@ impl Disk {
             self.pending_changes.iter().map(|(key, change, _)| (key, change)).collect();
         let blocks = Blob::from(std::mem::take(&mut self.unsynced_blocks));
         let record = encode(&(self.cipher.encrypt_value(&changes), &blocks));
-        self.journal.append(&record)?;
+        self.direct.writes.run_write(|| self.journal.append(&record))?;
         self.journal_bytes += get_journal_length(&record);
         self.sync_count += 1;
         self.files
@@ -284,6 +304,7 @@ impl Disk {
         write: impl FnOnce(&mut Self) -> Result<T, StoreError>,
     ) -> Result<T, StoreError> {
         self.failure.clone().map_or(Ok(()), Err)?;
+        self.direct.writes.count_unfinished()?;
         write(self).inspect_err(|error| self.failure = Some(error.clone()))
     }
 }
@@ -355,8 +376,6 @@ fn read_catalog(directory: &Path, cipher: &Cipher) -> anyhow::Result<Option<(u32
 const FORMAT_VERSION: u32 = 2;
 /// The catalog is saved once the journal has grown by this much.
 pub(crate) const MAX_JOURNAL_BYTES: u64 = 8 << 20;
-/// Below this size, an append gains more from sharing the journal's sync, and its padding would be large.
-const MIN_DIRECT_BYTES: usize = 16 << 10;
 const CATALOG_FILE_NAME: &str = "catalog";
 const JOURNAL_DIRECTORY_NAME: &str = "journal";
 const JOURNAL_SEGMENT_BYTES: u64 = 4 << 20;

@@ -96,6 +96,9 @@ impl crate::admin::Backend for Relay {
     }
 
     fn write_probe(&self) -> Option<Ticket> {
+        // Concurrent probes must commit their writes of one key in the order of those writes.
+        static PROBE_LOCK: parking_lot::Mutex<()> = parking_lot::Mutex::new(());
+        let _guard = PROBE_LOCK.lock();
         let mut writer = self.get_leader().ok()?.commit_queue.create_writer();
         Key::new(prefixes::relay::WRITE_PROBE).write(&mut writer, &());
         Some(writer.commit(Urgency::Immediate))

@@ -31,6 +31,10 @@ impl Schedule {
         self.deadline
     }
 
+    pub fn get_queued_bytes(&self) -> usize {
+        self.queued_bytes
+    }
+
     /// Notes that two immediate commits were pending together. A lone client that waits for each
     /// answer never causes that, and so is never delayed.
     pub fn record_overlap(&mut self) {

@@ -20,6 +20,7 @@ pub use reader::LogReader;
 use reader::create_missing_record_error;
 use record::BLOCK_BYTES;
 pub(crate) use record::get_encoded_length;
+pub(crate) use segment::RecordWrite;
 use segment::SegmentFile;
 pub use segment::{enable_direct_io, sync_and_evict};
 
@@ -43,6 +44,8 @@ pub struct Log {
     /// The last segment, once it is open.
     output: Option<SegmentFile>,
     next_location: RecordLocation,
+    /// Records that were never confirmed follow an incomplete one at `next_location`.
+    has_stale_records: bool,
     /// The lowest index that is still needed.
     first_index: u64,
     /// The segments below this index are removed when they are purged, and not reused.
@@ -85,6 +88,7 @@ impl Log {
             segments: segments.iter().copied().collect(),
             output: None,
             next_location: RecordLocation::from_segment(first_index),
+            has_stale_records: false,
             first_index,
             first_reusable_index: 0,
             reuse_limited_at: Instant::now()
@@ -99,9 +103,10 @@ impl Log {
             if segment > log.next_index() {
                 return Err(create_missing_record_error(directory, log.next_index()));
             }
-            log.next_location = reader.replay_segment(segment, |location, payload| {
-                if location.index >= first_index { visit(location, payload) } else { Ok(()) }
-            })?;
+            (log.next_location, log.has_stale_records) =
+                reader.replay_segment(segment, |location, payload| {
+                    if location.index >= first_index { visit(location, payload) } else { Ok(()) }
+                })?;
         }
         if log.next_index() < first_index {
             return Err(create_missing_record_error(directory, log.next_index()));
@@ -147,15 +152,22 @@ impl Log {
     ///
     /// After an error other than a full disk, the caller must stop using the log.
     pub fn append(&mut self, payload: &[u8]) -> Result<RecordLocation, StoreError> {
-        let offset = self.next_location.offset;
-        let is_expired = self.reuse_limited_at.elapsed() >= self.max_reuse_duration;
+        self.append_parts([payload, &[]])
+    }
+
+    /// Like [`Self::append`], for the concatenation of `parts`. No reserved record may be in flight.
+    pub(crate) fn append_parts(&mut self, parts: [&[u8]; 2]) -> Result<RecordLocation, StoreError> {
+        if self.has_stale_records {
+            // A replay would otherwise continue with them after the new record.
+            self.open_segment(self.next_location)?.truncate_tail()?;
+            self.has_stale_records = false;
+        }
+        let is_expired = self.is_reuse_expired();
         if is_expired {
             (self.first_reusable_index, self.reuse_limited_at) =
                 (self.next_index(), Instant::now());
         }
-        // Only a record of format 1 ends within a block.
-        if is_expired || offset >= self.segment_bytes || !offset.is_multiple_of(BLOCK_BYTES as u64)
-        {
+        if is_expired || self.is_segment_full() {
             self.next_location = RecordLocation::from_segment(self.next_index());
             self.output = None;
         }
@@ -164,9 +176,25 @@ impl Log {
             Some(output) => output,
             None => self.open_segment(location)?,
         };
-        self.output.insert(output).append_record(location.index, payload)?;
-        self.next_location = location.skip_record(get_encoded_length(payload.len()));
+        self.output.insert(output).append_record(location.index, parts)?;
+        self.next_location = location.skip_parts(parts);
         Ok(location)
+    }
+
+    /// Returns the write of the next record, of whose predecessors the last `lag` may be in flight.
+    /// Returns `None` if the record starts a segment, which needs [`Self::append_parts`].
+    pub(crate) fn reserve_record(
+        &mut self,
+        lag: usize,
+        parts: [&[u8]; 2],
+    ) -> Result<Option<RecordWrite>, StoreError> {
+        let continues_segment = !self.is_reuse_expired() && !self.is_segment_full();
+        let Some(output) = self.output.as_mut().filter(|_| continues_segment) else {
+            return Ok(None);
+        };
+        let write = output.reserve_record(self.next_location.index, lag, parts)?;
+        self.next_location = self.next_location.skip_parts(parts);
+        Ok(Some(write))
     }
 
     /// Allows the log to overwrite or remove the records up to `index`.
@@ -205,6 +233,16 @@ impl Log {
     /// Returns a reader of this log.
     pub fn reader(&self) -> LogReader {
         self.reader.clone()
+    }
+
+    fn is_reuse_expired(&self) -> bool {
+        self.reuse_limited_at.elapsed() >= self.max_reuse_duration
+    }
+
+    fn is_segment_full(&self) -> bool {
+        let offset = self.next_location.offset;
+        // Only a record of format 1 ends within a block.
+        offset >= self.segment_bytes || !offset.is_multiple_of(BLOCK_BYTES as u64)
     }
 
     fn open_segment(&mut self, location: RecordLocation) -> Result<SegmentFile, StoreError> {
@@ -252,6 +290,10 @@ impl RecordLocation {
         Self { index: segment, segment, offset: 0 }
     }
 
+    fn skip_parts(self, parts: [&[u8]; 2]) -> Self {
+        self.skip_record(get_encoded_length(parts[0].len() + parts[1].len()))
+    }
+
     fn skip_record(self, encoded_length: u64) -> Self {
         Self { index: self.index + 1, offset: self.offset + encoded_length, ..self }
     }
@@ -274,6 +316,50 @@ mod tests {
         log.purge_through(2).unwrap();
         assert!(!log.has_expired_segment());
         assert_eq!(list_numbered_entries(directory.path(), SEGMENT_PREFIX).unwrap(), [2]);
+    }
+
+    /// Returns the first byte of each record.
+    fn replay_log(directory: &Path) -> Result<(Log, Vec<u8>), StoreError> {
+        let mut bytes = Vec::new();
+        let log = Log::open(directory, 1 << 20, 1, |_, payload| {
+            bytes.push(payload[0]);
+            Ok(())
+        })?;
+        Ok((log, bytes))
+    }
+
+    #[test]
+    fn power_loss_keeps_the_records_in_flight_up_to_the_first_lost_one() {
+        for written_mask in 0..16_u8 {
+            let directory = tempfile::tempdir().unwrap();
+            let (mut log, _) = replay_log(directory.path()).unwrap();
+            log.append(&[9]).unwrap();
+            for lag in 0..4 {
+                let write = log.reserve_record(lag, [&[lag as u8], &[0; 5000]]).unwrap().unwrap();
+                if written_mask >> lag & 1 == 1 {
+                    write.write_record().unwrap();
+                }
+            }
+            let mut expected =
+                Vec::from_iter([9].into_iter().chain(0..written_mask.trailing_ones() as u8));
+            // The new record has the length of the lost one, so that a stale record would follow it.
+            for byte in [7, 8] {
+                let (mut log, bytes) = replay_log(directory.path()).unwrap();
+                assert_eq!(bytes, expected, "written_mask {written_mask:04b}");
+                log.append(&[byte; 5001]).unwrap();
+                expected.push(byte);
+            }
+        }
+    }
+
+    #[test]
+    fn record_that_a_later_one_reports_as_durable_must_be_present() {
+        let directory = tempfile::tempdir().unwrap();
+        let (mut log, _) = replay_log(directory.path()).unwrap();
+        log.append(&[9]).unwrap();
+        let writes = [0, 1, 1].map(|lag| log.reserve_record(lag, [&[1], &[]]).unwrap().unwrap());
+        writes[1..].iter().for_each(|write| write.write_record().unwrap());
+        assert!(matches!(replay_log(directory.path()), Err(StoreError::Damaged { .. })));
     }
 
     #[test]

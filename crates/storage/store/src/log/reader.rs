@@ -6,7 +6,7 @@ use std::path::{Path, PathBuf};
 
 use bytes::Bytes;
 
-use super::record::{decode_record, find_highest_index};
+use super::record::{decode_record, scan_tail};
 use super::{RecordLocation, SEGMENT_PREFIX};
 use crate::StoreError;
 
@@ -28,11 +28,12 @@ impl LogReader {
     }
 
     /// Passes each complete record of `segment` to `visit`, and returns the location after them.
+    /// Also returns whether a later record follows, which was in flight with the incomplete one.
     pub(super) fn replay_segment(
         &self,
         segment: u64,
         mut visit: impl FnMut(RecordLocation, Bytes) -> Result<(), StoreError>,
-    ) -> Result<RecordLocation, StoreError> {
+    ) -> Result<(RecordLocation, bool), StoreError> {
         let mut location = RecordLocation::from_segment(segment);
         let (path, mut input) = self.open_at(location)?;
         while let Some((payload, encoded_length)) =
@@ -41,12 +42,12 @@ impl LogReader {
             visit(location, payload)?;
             location = location.skip_record(encoded_length);
         }
-        // A record is written only after its predecessor is durable.
-        let (_, mut tail) = self.open_at(location)?;
-        if find_highest_index(&mut tail).map_err(StoreError::from_read(&path))? > location.index {
+        let (_, mut input) = self.open_at(location)?;
+        let tail = scan_tail(&mut input).map_err(StoreError::from_read(&path))?;
+        if tail.durable_end_index > location.index {
             return Err(create_missing_record_error(&path, location.index));
         }
-        Ok(location)
+        Ok((location, tail.highest_index > location.index))
     }
 
     pub(super) fn get_segment_path(&self, segment: u64) -> PathBuf {

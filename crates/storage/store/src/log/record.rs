@@ -7,13 +7,16 @@
 //! A sector is `checksum: u64, record index: u64, body`, little-endian. The bodies of a record's
 //! sectors hold `payload length: u64, payload checksum: u64, payload`, padded with zeros.
 //!
+//! The high bits of the index field hold the record's *lag*: how many of its predecessors may not have
+//! been durable when it was written. Format 4 and earlier have none.
+//!
 //! Zero sectors fill the record's last block, so that the next append shares no block with it.
 //! Format 1 did not do that, and its sectors lack [`PADDED_FLAG`].
 
 use std::io::{self, ErrorKind, Read};
 
 use bytes::{Buf, BufMut, Bytes};
-use xxhash_rust::xxh3::xxh3_64;
+use xxhash_rust::xxh3::{Xxh3Default, xxh3_64};
 
 pub(super) const SECTOR_BYTES: usize = 512;
 /// The largest physical sector: the unit that an interrupted write can damage, and the alignment
@@ -21,6 +24,8 @@ pub(super) const SECTOR_BYTES: usize = 512;
 pub(super) const BLOCK_BYTES: usize = 4096;
 /// Set in the index field of each sector of a record that is padded to whole blocks.
 const PADDED_FLAG: u64 = 1 << 63;
+const LAG_SHIFT: u32 = 60;
+pub(super) const MAX_LAG: usize = 7;
 const CHECKSUM_BYTES: usize = 8;
 const BODY_BYTES: usize = SECTOR_BYTES - 16;
 const RECORD_HEADER_BYTES: usize = 16;
@@ -36,14 +41,17 @@ fn get_unpadded_length(payload_length: usize) -> u64 {
     ((RECORD_HEADER_BYTES + payload_length).div_ceil(BODY_BYTES) * SECTOR_BYTES) as u64
 }
 
-/// Appends the sectors of a record, without the padding.
-pub(super) fn encode_record(index: u64, payload: &[u8], output: &mut Vec<u8>) {
-    let header = [payload.len() as u64, xxh3_64(payload)].map(u64::to_le_bytes);
-    let mut content = Buf::chain(header.as_flattened(), payload);
+/// Appends the sectors of a record, without the padding. Its payload is the concatenation of `parts`.
+pub(super) fn encode_record(index: u64, lag: usize, parts: [&[u8]; 2], output: &mut Vec<u8>) {
+    assert!(lag <= MAX_LAG, "lag {lag} exceeds {MAX_LAG}");
+    let mut hasher = Xxh3Default::new();
+    parts.iter().for_each(|part| hasher.update(part));
+    let header = [(parts[0].len() + parts[1].len()) as u64, hasher.digest()].map(u64::to_le_bytes);
+    let mut content = Buf::chain(Buf::chain(header.as_flattened(), parts[0]), parts[1]);
     while content.has_remaining() {
         let start = output.len();
         output.put_bytes(0, CHECKSUM_BYTES);
-        output.put_u64_le(index | PADDED_FLAG);
+        output.put_u64_le(index | (lag as u64) << LAG_SHIFT | PADDED_FLAG);
         output.put((&mut content).take(BODY_BYTES));
         output.resize(start + SECTOR_BYTES, 0);
         let (checksum, checked) = output[start..].split_at_mut(CHECKSUM_BYTES);
@@ -80,14 +88,24 @@ pub(super) fn decode_record(input: &mut impl Read, index: u64) -> io::Result<Opt
     }
 }
 
-/// Returns the highest record index in the intact sectors of `input`, or 0.
-pub(super) fn find_highest_index(input: &mut impl Read) -> io::Result<u64> {
-    let mut sector = [0; SECTOR_BYTES];
-    let mut highest_index = 0;
+/// What the intact sectors after the last complete record show. Both indexes are 0 without any.
+#[derive(Default)]
+pub(super) struct Tail {
+    pub highest_index: u64,
+    /// All records below this index have been durable.
+    pub durable_end_index: u64,
+}
+
+/// Reads all sectors of `input`.
+pub(super) fn scan_tail(input: &mut impl Read) -> io::Result<Tail> {
+    let (mut sector, mut tail) = ([0; SECTOR_BYTES], Tail::default());
     while read_sector(input, &mut sector)? {
-        highest_index = highest_index.max(verify_sector(&sector).map_or(0, |sector| sector.index));
+        if let Some(Sector { index, lag, .. }) = verify_sector(&sector) {
+            tail.highest_index = tail.highest_index.max(index);
+            tail.durable_end_index = tail.durable_end_index.max(index.saturating_sub(lag));
+        }
     }
-    Ok(highest_index)
+    Ok(tail)
 }
 
 /// Returns the next sector if it belongs to record `index`.
@@ -115,6 +133,7 @@ fn read_sector(input: &mut impl Read, sector: &mut [u8; SECTOR_BYTES]) -> io::Re
 
 struct Sector<'a> {
     index: u64,
+    lag: u64,
     is_padded: bool,
     body: &'a [u8],
 }
@@ -124,6 +143,6 @@ fn verify_sector(sector: &[u8; SECTOR_BYTES]) -> Option<Sector<'_>> {
     let mut body = &sector[..];
     let is_intact = body.get_u64_le() == xxh3_64(body);
     let field = body.get_u64_le();
-    let (index, is_padded) = (field & !PADDED_FLAG, field & PADDED_FLAG != 0);
-    is_intact.then_some(Sector { index, is_padded, body })
+    let (index, lag) = (field % (1 << LAG_SHIFT), (field & !PADDED_FLAG) >> LAG_SHIFT);
+    is_intact.then_some(Sector { index, lag, is_padded: field & PADDED_FLAG != 0, body })
 }

@@ -16,6 +16,8 @@ use crate::files::sync_parent;
 
 /// A segment file grows in steps of this size.
 const ALLOCATION_BYTES: u64 = 256 << 10;
+/// The capacity that the buffer keeps between records.
+const MAX_RETAINED_BYTES: usize = 384 << 10;
 
 pub(super) struct SegmentFile {
     path: PathBuf,
@@ -23,6 +25,21 @@ pub(super) struct SegmentFile {
     length: u64,
     /// Where the next record starts; a multiple of [`BLOCK_BYTES`].
     offset: u64,
+    buffer: AlignedBuffer,
+}
+
+/// The write of one record, which may run beside those of others.
+pub(crate) struct RecordWrite {
+    path: PathBuf,
+    offset: u64,
+    buffer: AlignedBuffer,
+}
+
+/// Whole blocks at an address that direct I/O accepts.
+#[derive(Default)]
+struct AlignedBuffer {
+    bytes: Vec<u8>,
+    start: usize,
 }
 
 impl SegmentFile {
@@ -41,31 +58,85 @@ impl SegmentFile {
         let length = file.metadata().map_err(StoreError::from_io("stat", &path))?.len();
         check_direct_io(enable_direct_io(&file), &path)?;
         sync_parent(&path)?;
-        Ok(Self { path, file, length, offset })
+        Ok(Self { path, file, length, offset, buffer: AlignedBuffer::default() })
     }
 
     /// Writes record `index` and makes it durable. A failed call may be repeated.
-    pub fn append_record(&mut self, index: u64, payload: &[u8]) -> Result<(), StoreError> {
-        let next_offset = self.offset + get_encoded_length(payload.len());
-        let mut end_offset = next_offset;
-        if end_offset > self.length {
-            end_offset = end_offset.next_multiple_of(ALLOCATION_BYTES);
-        }
-        let write_length = (end_offset - self.offset) as usize;
-
-        let mut buffer = Vec::<u8>::with_capacity(BLOCK_BYTES + write_length);
-        let aligned_start = buffer.as_ptr().align_offset(BLOCK_BYTES);
-        buffer.resize(aligned_start, 0);
-        encode_record(index, payload, &mut buffer);
-        buffer.resize(aligned_start + write_length, 0);
-
-        let result = self.file.write_all_at(&buffer[aligned_start..], self.offset);
-        result.map_err(StoreError::from_io("write", &self.path))?;
-        self.file.sync_data().map_err(StoreError::from_io("fsync", &self.path))?;
+    pub fn append_record(&mut self, index: u64, parts: [&[u8]; 2]) -> Result<(), StoreError> {
+        let next_offset = self.offset + get_encoded_length(parts[0].len() + parts[1].len());
+        let end_offset = self.find_allocation_end(next_offset).unwrap_or(next_offset);
+        let blocks = self.buffer.fill_blocks(end_offset - self.offset, |output| {
+            encode_record(index, 0, parts, output);
+        });
+        write_durably(&self.file, &self.path, blocks, self.offset)?;
+        self.buffer.bytes.clear();
+        self.buffer.bytes.shrink_to(MAX_RETAINED_BYTES);
         self.length = self.length.max(end_offset);
         self.offset = next_offset;
         Ok(())
     }
+
+    /// Reserves the blocks of record `index`, and returns its write. A failed call may be repeated.
+    pub fn reserve_record(
+        &mut self,
+        index: u64,
+        lag: usize,
+        parts: [&[u8]; 2],
+    ) -> Result<RecordWrite, StoreError> {
+        let (offset, length) = (self.offset, get_encoded_length(parts[0].len() + parts[1].len()));
+        let mut buffer = AlignedBuffer::default();
+        // These zeros must not race with the records that replace them.
+        if let Some(end_offset) = self.find_allocation_end(offset + length) {
+            let zeros = buffer.fill_blocks(end_offset - offset, |_| {});
+            let result = self.file.write_all_at(zeros, offset);
+            result.map_err(StoreError::from_io("write", &self.path))?;
+            self.length = end_offset;
+        }
+        buffer.fill_blocks(length, |output| encode_record(index, lag, parts, output));
+        self.offset += length;
+        Ok(RecordWrite { path: self.path.clone(), offset, buffer })
+    }
+
+    /// Removes everything from the next record on, durably.
+    pub fn truncate_tail(&mut self) -> Result<(), StoreError> {
+        self.file.set_len(self.offset).map_err(StoreError::from_io("truncate", &self.path))?;
+        self.length = self.offset;
+        self.file.sync_all().map_err(StoreError::from_io("fsync", &self.path))
+    }
+
+    /// Returns the length to which the file must grow to reach `offset`, if any.
+    fn find_allocation_end(&self, offset: u64) -> Option<u64> {
+        (offset > self.length).then(|| offset.next_multiple_of(ALLOCATION_BYTES))
+    }
+}
+
+impl RecordWrite {
+    /// Makes the record durable. A failed call may be repeated.
+    pub fn write_record(&self) -> Result<(), StoreError> {
+        // The kernel reports a failed writeback once to each open file, so each write has its own.
+        let file = File::options().write(true).open(&self.path);
+        let file = file.map_err(StoreError::from_io("open", &self.path))?;
+        enable_direct_io(&file, &self.path)?;
+        write_durably(&file, &self.path, &self.buffer.bytes[self.buffer.start..], self.offset)
+    }
+}
+
+impl AlignedBuffer {
+    /// Replaces the content with what `append` writes, padded with zeros to `length`.
+    fn fill_blocks(&mut self, length: u64, append: impl FnOnce(&mut Vec<u8>)) -> &[u8] {
+        self.bytes.clear();
+        self.bytes.reserve(BLOCK_BYTES + length as usize);
+        self.start = self.bytes.as_ptr().align_offset(BLOCK_BYTES);
+        self.bytes.resize(self.start, 0);
+        append(&mut self.bytes);
+        self.bytes.resize(self.start + length as usize, 0);
+        &self.bytes[self.start..]
+    }
+}
+
+fn write_durably(file: &File, path: &Path, blocks: &[u8], offset: u64) -> Result<(), StoreError> {
+    file.write_all_at(blocks, offset).map_err(StoreError::from_io("write", path))?;
+    file.sync_data().map_err(StoreError::from_io("fsync", path))
 }
 
 /// Makes writes to `file` bypass the page cache, if its file system supports that.
@@ -111,7 +182,7 @@ mod tests {
         let mut segment = open_segment(Errno::INVAL).unwrap();
         let expected_payloads = [vec![1; 10], vec![2; 3 * BLOCK_BYTES], vec![3; 10]];
         for (index, payload) in (1..).zip(&expected_payloads) {
-            segment.append_record(index, payload).unwrap();
+            segment.append_record(index, [payload, &[]]).unwrap();
         }
         let mut payloads = Vec::new();
         Log::open(directory.path(), u64::MAX, 1, |_, payload| {

@@ -89,10 +89,14 @@ impl ActiveRows {
     /// Reverts all pending writes, and returns them, oldest first.
     pub fn remove_pending_writes(&mut self) -> Vec<RemovedWrite> {
         let records = self.undo_log.take_pending_records().into_iter().rev();
-        let mut writes = Vec::from_iter(records.map(|record| {
+        let mut writes = Vec::from_iter(records.map(|(number, record)| {
             let table = &self.tables[record.keyspace as usize];
-            let key = table.get_key(record.row).into();
-            let value = table.get_version(table.get_header(record.row)).value.into();
+            let (key, header) = (table.get_key(record.row).into(), table.get_header(record.row));
+            debug_assert_eq!(
+                header.undo_number, number,
+                "two writers have written {key:?} at once"
+            );
+            let value = table.get_version(header).value.into();
             self.apply_undo_record(&record);
             let UndoRecord { id, kind, keyspace, key_hash, .. } = record;
             RemovedWrite { id, kind, keyspace, key_hash, key, value }

@@ -89,10 +89,13 @@ impl UndoLog {
         record.expect("a row's last write is not reverted")
     }
 
-    /// Removes all records, and returns those of pending writes, oldest first.
-    pub fn take_pending_records(&mut self) -> Vec<UndoRecord> {
-        self.removed_count = self.get_next_number() - 1;
-        self.records.drain(..).flatten().filter(|record| !record.id.is_applied()).collect()
+    /// Removes all records, and returns those of pending writes with their numbers, oldest first.
+    pub fn take_pending_records(&mut self) -> Vec<(u32, UndoRecord)> {
+        let last_number = self.get_next_number() - 1;
+        let first_number = std::mem::replace(&mut self.removed_count, last_number) + 1;
+        let records = (first_number..).zip(self.records.drain(..));
+        let records = records.filter_map(|(number, record)| Some((number, record?)));
+        records.filter(|(_, record)| !record.id.is_applied()).collect()
     }
 
     /// Also works for a record that has just been taken.
