@@ -23,9 +23,9 @@ use crate::{error::CodedError, logging::LogFormat, output::Output};
 const USAGE_EXIT_CODE: u8 = 2;
 /// Worker threads of every command except a node, which has one per core.
 const COMMAND_THREAD_COUNT: usize = 2;
-/// Transparent huge pages save CPU time and cost resident memory, which matters more on a small
-/// machine. See `journal/storage-speed.md`.
-const MIN_CORE_COUNT_FOR_HUGE_PAGES: usize = 4;
+/// Transparent huge pages save 6 to 9% of the CPU time. They cost 35 MiB or more, which would take a
+/// one-core relay beyond 128 MiB. See `journal/storage-write-back.md`.
+const MIN_CORE_COUNT_FOR_HUGE_PAGES: usize = 2;
 
 /// Parses the process arguments, runs the command and reports its error, if any.
 pub fn run_command_line() -> ExitCode {
