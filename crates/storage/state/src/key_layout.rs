@@ -1,14 +1,22 @@
-//! The fields of stored keys that the encoding of a commit uses.
+//! The fields of stored keys that the store uses.
 
 use crate::prefixes::{AccountTable, HIGH_BIT, slot};
 
 /// The length of the id of one copy of an account.
 pub const STORAGE_ID_BYTES: usize = 8;
+/// The length of a storage id and the tag of a table.
+pub const TABLE_PREFIX_BYTES: usize = STORAGE_ID_BYTES + 1;
 
 /// Returns the storage id with which `key` starts, if it has the layout of an account's row.
 #[inline]
 pub fn get_storage_id(key: &[u8]) -> Option<[u8; STORAGE_ID_BYTES]> {
     key.first_chunk().copied().filter(|id| id[0] < HIGH_BIT && id[1] >= HIGH_BIT)
+}
+
+/// Returns the start of `key` that all rows of its [`AccountTable`] and account share, if it has one.
+#[inline]
+pub fn get_table_prefix(key: &[u8]) -> Option<&[u8; TABLE_PREFIX_BYTES]> {
+    get_storage_id(key).and(key.first_chunk())
 }
 
 /// Returns the part of `key` that consists of public keys and message keys.

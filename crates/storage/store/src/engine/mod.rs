@@ -7,6 +7,7 @@ mod bounds;
 mod bulk_load;
 mod integrity;
 mod levels;
+mod prefix_filter;
 mod quarantine;
 mod relocation;
 mod scan;

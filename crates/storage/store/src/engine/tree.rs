@@ -17,11 +17,12 @@ use vireo_state::{Keyspace, ScanLimit};
 
 use super::integrity::{FILE_DIRECTORY_NAMES, read_list_pointer, verify_blob_references};
 use super::levels::{LAST_LEVEL, Levels};
+use super::prefix_filter::{PrefixFilter, PrefixHash};
 use super::quarantine;
 use super::relocation::BlobRelocator;
 use super::scan::RowScan;
 use super::tuning::{get_max_run_count, tune_tables};
-use super::view::View;
+use super::view::{PrefixFilters, View};
 use super::writeback::Writeback;
 use crate::StoreError;
 use crate::config::MemoryBudget;
@@ -44,8 +45,8 @@ pub(crate) struct Tree {
     has_damaged_read: Arc<AtomicBool>,
     /// Set once the table list on disk differs from that in memory, after which no update starts.
     list_failure: OnceLock<StoreError>,
-    /// Keeps an older `view` or `disk_bytes` from replacing a newer one.
-    refresh_lock: Mutex<()>,
+    /// Its lock also keeps an older `view` or `disk_bytes` from replacing a newer one.
+    prefix_filters: Mutex<PrefixFilters>,
     /// Shared while new files are written; exclusive while incomplete ones are removed.
     files_lock: RwLock<()>,
     relocator: Arc<BlobRelocator>,
@@ -89,7 +90,7 @@ impl Tree {
             list_failure: OnceLock::new(),
             inner,
             has_damaged_read: Arc::default(),
-            refresh_lock: Mutex::default(),
+            prefix_filters: Mutex::default(),
             files_lock: RwLock::default(),
             relocator,
             keyspace,
@@ -158,10 +159,18 @@ impl Tree {
         self.update_tables(|tree| {
             let name = if matches!(tree, AnyTree::Blob(_)) { "blobs" } else { "tables" };
             let writeback = Writeback::new(self.path().join(name));
+            let mut hashes = Vec::new();
+            let changes = changes.inspect(|(key, _)| {
+                let hash = PrefixHash::from_key(key.as_ref());
+                hashes.extend(hash.filter(|hash| hashes.last() != Some(hash)));
+            });
             let tables = write_tables(tree, sequence, changes, Some(writeback))?;
-            tables
-                .filter(|_| self.list_failure.get().is_none())
-                .map_or(Ok(()), |tables| list_tables(tree, tables))
+            let Some(tables) = tables.filter(|_| self.list_failure.get().is_none()) else {
+                return Ok(());
+            };
+            let filter = Arc::new(PrefixFilter::new(&hashes));
+            let filters = Vec::from_iter(tables.0.iter().map(|table| (table.id(), filter.clone())));
+            list_tables(tree, tables).map(|()| self.prefix_filters.lock().extend(filters))
         })?;
         Ok(Some(self.get_list_version()))
     }
@@ -302,10 +311,12 @@ impl Tree {
         if space_error.is_some() {
             self.remove_incomplete_files(&initial_file_ids)?;
         }
-        let refresh_guard = self.refresh_lock.lock();
-        let previous_view = self.view.swap(Arc::new(View::from_tree(&self.inner)));
+        let mut filters = self.prefix_filters.lock();
+        let mut view = View::from_tree(&self.inner);
+        view.add_filters(&mut filters);
+        let previous_view = self.view.swap(Arc::new(view));
         self.disk_bytes.store(self.inner.disk_space(), Ordering::Relaxed);
-        drop(refresh_guard);
+        drop(filters);
         // The last owner deletes the replaced files, which would delay a reader.
         drop_after_readers(previous_view);
         result

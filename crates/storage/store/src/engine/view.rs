@@ -3,14 +3,18 @@
 //! `lsm-tree` holds the lock on its table list through four fsyncs whenever the list changes, and
 //! its own reads take that lock. See `journal/storage-speed.md`.
 
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
 use bytes::Bytes;
 use itertools::{EitherOrBoth, Itertools};
 use lsm_tree::merge::Merger;
 use lsm_tree::table::filter::standard_bloom::Builder;
-use lsm_tree::{AbstractTree, AnyTree, InternalValue, SeqNo, Table, UserKey, ValueType};
+use lsm_tree::{AbstractTree, AnyTree, InternalValue, SeqNo, Table, TableId, UserKey, ValueType};
 use vireo_state::ScanLimit;
 
 use super::blobs::BlobReader;
+use super::prefix_filter::{PrefixFilter, PrefixHash};
 use crate::rows::{Change, merge_changes};
 
 pub(super) type EntryResult = lsm_tree::Result<InternalValue>;
@@ -18,9 +22,17 @@ pub(super) type EntryResult = lsm_tree::Result<InternalValue>;
 /// An immutable copy of a tree's table list. It keeps the listed files on disk.
 pub(crate) struct View {
     /// Runs of tables with ascending, disjoint key ranges; the newest run is first.
-    runs: Vec<Vec<Table>>,
+    runs: Vec<Run>,
     blobs: BlobReader,
 }
+
+struct Run {
+    tables: Vec<Table>,
+    /// Present if one checkpoint of this process has written all of `tables`.
+    filter: Option<Arc<PrefixFilter>>,
+}
+
+pub(super) type PrefixFilters = BTreeMap<TableId, Arc<PrefixFilter>>;
 
 impl View {
     pub fn from_tree(tree: &AnyTree) -> Self {
@@ -31,8 +43,24 @@ impl View {
         let version = tree.current_version();
         let runs = version.iter_levels().skip(first_level).flat_map(|level| level.iter());
         Self {
-            runs: runs.map(|run| run.to_vec()).collect(),
+            runs: runs.map(|run| Run { tables: run.to_vec(), filter: None }).collect(),
             blobs: BlobReader::new(version.blob_files.iter().cloned()),
+        }
+    }
+
+    /// Lets reads use `filters`, and removes those whose tables this view lacks.
+    pub(super) fn add_filters(&mut self, filters: &mut PrefixFilters) {
+        let mut candidates = std::mem::take(filters);
+        for run in &mut self.runs {
+            let ids = run.tables.iter().map(Table::id);
+            let run_filters = Vec::from_iter(ids.filter_map(|id| candidates.remove_entry(&id)));
+            if let Some((_, first)) = run_filters.first()
+                && run_filters.len() == run.tables.len()
+                && run_filters.iter().all(|(_, filter)| Arc::ptr_eq(filter, first))
+            {
+                run.filter = Some(first.clone());
+            }
+            filters.extend(run_filters);
         }
     }
 
@@ -97,8 +125,9 @@ impl View {
         &self,
         start: &[u8],
     ) -> impl Iterator<Item = EntryResult> + Send + use<> {
-        let read_run = |run: &Vec<Table>| {
-            let (tables, start) = (Vec::from(skip_tables_below(run, start)), UserKey::from(start));
+        let read_run = |run: &Run| {
+            let (tables, start) =
+                (Vec::from(skip_tables_below(&run.tables, start)), UserKey::from(start));
             Box::new(tables.into_iter().flat_map(move |table| table.range(start.clone()..)))
         };
         merge_runs(self.runs.iter().map(read_run).collect())
@@ -107,7 +136,9 @@ impl View {
     /// Iterates over the entries of `key`, newest first.
     fn iterate_versions(&self, key: &[u8]) -> impl Iterator<Item = EntryResult> {
         let key_hash = Builder::get_hash(key);
-        let tables = self.runs.iter().flat_map(|run| select_tables(run, key, key));
+        let tables = self
+            .select_runs(PrefixHash::from_key(key))
+            .flat_map(|run| select_tables(run, key, key));
         tables.filter_map(move |table| table.get(key, SeqNo::MAX, key_hash).transpose())
     }
 
@@ -120,12 +151,20 @@ impl View {
         let read_table = move |table: &Table| table.range(UserKey::from(start)..);
         // With an upper bound, the engine would search each index and block a second time.
         let is_below_end = move |entry: &EntryResult| !matches!(entry, Ok(entry) if entry.key.user_key[..] >= *end);
-        (self.runs.iter().filter(move |_| start < end))
+        (self.select_runs(PrefixHash::from_range(start, end)).filter(move |_| start < end))
             .map(|run| select_tables(run, start, end))
             .filter(|tables| !tables.is_empty())
             .map(move |tables| {
                 Box::new(tables.iter().flat_map(read_table).take_while(is_below_end))
             })
+    }
+
+    /// Iterates over the runs that may have keys with `prefix`, or over all.
+    fn select_runs(&self, prefix: Option<PrefixHash>) -> impl Iterator<Item = &[Table]> {
+        let may_match = move |run: &&Run| {
+            run.filter.as_ref().zip(prefix).is_none_or(|(filter, hash)| filter.may_contain(hash))
+        };
+        self.runs.iter().filter(may_match).map(|run| &run.tables[..])
     }
 
     /// Returns `None` for a tombstone.
@@ -141,8 +180,8 @@ impl View {
 }
 
 /// Iterates over the newest entry of each key. It must not be continued after an error.
-fn merge_runs<Run: Iterator<Item = EntryResult>>(
-    runs: Vec<Run>,
+fn merge_runs<Entries: Iterator<Item = EntryResult>>(
+    runs: Vec<Entries>,
 ) -> impl Iterator<Item = EntryResult> {
     Merger::new(runs).dedup_by(|first, second| matches!((first, second), (Ok(first), Ok(second)) if first.key.user_key == second.key.user_key))
 }

@@ -4,6 +4,7 @@ use bytes::Bytes;
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
 use tempfile::TempDir;
+use vireo_state::key_layout::{STORAGE_ID_BYTES, get_table_prefix};
 use vireo_state::{Keyspace, MemoryState, ScanLimit, State};
 use vireo_storage::{Store, Urgency, Writer};
 
@@ -57,7 +58,11 @@ fn collect_expected_rows(models: &[Model]) -> Rows {
 impl Model {
     fn run_operation(&mut self, writer: &mut Writer) {
         let keyspace = Keyspace::ALL[self.random.random_range(0..Keyspace::ALL.len())];
-        let (key, end) = (self.generate_key(), self.generate_key());
+        let (key, mut end) = (self.generate_key(), self.generate_key());
+        if let Some(prefix) = get_table_prefix(&key).filter(|_| self.random.random()) {
+            let table = prefix[STORAGE_ID_BYTES] + self.random.random_range(1..3);
+            end = [&prefix[..STORAGE_ID_BYTES], &[table]].concat();
+        }
         let value = Bytes::from(vec![self.random.random(); self.random.random_range(0..700)]);
         let limit = ScanLimit {
             row_count: self.random.random_range(1..100),
@@ -95,7 +100,14 @@ impl Model {
     /// Keys collide often, are prefixes of each other, and differ before or after their 16th byte.
     fn generate_key(&mut self) -> Vec<u8> {
         let mut key = vec![self.first_prefix + self.random.random_range(0..PREFIX_COUNT)];
-        key.resize([1, 15][self.random.random_range(0..2)], 0);
+        if self.random.random() {
+            // A row of one of 16 accounts, in one of two tables.
+            let (account, table) =
+                (self.random.random_range(0..16), self.random.random_range(7..9));
+            key.extend([0x80, 0, 0, 0, 0, 0, account, table]);
+        } else {
+            key.resize([1, 15][self.random.random_range(0..2)], 0);
+        }
         for _ in 0..self.random.random_range(0..5) {
             key.push(self.random.random_range(0..3));
         }
