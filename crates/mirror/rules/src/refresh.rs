@@ -15,6 +15,8 @@ pub struct Refresh {
     part_fraction: f64,
     /// By how much they may grow before the log shrinks, likewise.
     growth_fraction: f64,
+    /// How overdue the refresh is: 0 if it may proceed slowly, and 1 or more if it must not pause.
+    pub lag: f64,
 }
 
 /// What limits the parts that only make a copy smaller.
@@ -48,7 +50,9 @@ impl Refresh {
         let available_bytes = budget.available_bytes as f64;
         let credit_bytes =
             budget.commit_bytes as f64 * MAX_PART_SHARE - budget.sent_part_bytes as f64;
+        let mut max_paced_bytes = max_log_bytes;
         if available_bytes > part_bytes + log_bytes {
+            max_paced_bytes = store_bytes * MAX_LOG_RATIO;
             let has_credit = credit_bytes >= store_bytes;
             max_log_bytes = store_bytes * if has_credit { LOG_RATIO } else { MAX_LOG_RATIO };
         }
@@ -56,9 +60,11 @@ impl Refresh {
         let is_due = log_index < min_log_index
             || log_bytes > max_log_bytes.max(MIN_EXCESS_BYTES)
             || former_bytes > store_bytes + (store_bytes / 5.0).max(MIN_EXCESS_BYTES);
+        let excess_fraction = log_bytes / max_paced_bytes.max(MIN_EXCESS_BYTES) - 1.0;
         (coverage.is_complete && is_due).then_some(Self {
             log_index,
             min_log_index,
+            lag: if log_index < min_log_index { 1.0 } else { excess_fraction / MAX_PACED_EXCESS },
             part_fraction: part_bytes / store_bytes,
             growth_fraction: (MAX_COPY_RATIO - REFRESH_RATIO).max(growth_bytes / store_bytes),
         })
@@ -123,6 +129,8 @@ const MIN_EXCESS_BYTES: f64 = (32 << 20) as f64;
 const STEP_COUNT: u64 = 8;
 /// The cost of reading the keys of a range, as a fraction of the cost of sending all its rows.
 const SCAN_COST: f64 = 0.03;
+/// The fraction by which the log may exceed its limit before a refresh no longer pauses.
+const MAX_PACED_EXCESS: f64 = 0.2;
 
 #[cfg(test)]
 mod tests {

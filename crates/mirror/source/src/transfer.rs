@@ -201,7 +201,9 @@ fn encode_part(
         batches.omit_rows_after(log_index);
     }
     let mut tail = LogPosition { index: 0, hash: rand::random() };
+    let mut pacer = database.create_pacer();
     for batch in &mut batches {
+        pacer.pause_if_due(|| refresh.map_or(1.0, |refresh| refresh.lag));
         let record = chain_key.create_record(tail, batch?);
         tail = record.position();
         for blocks in encrypt_frames(cipher, &[record]) {

@@ -9,9 +9,9 @@ use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use hashbrown::{DefaultHashBuilder, HashSet};
-use rustix::time::{ClockId, clock_gettime};
 use vireo_state::{Keyspace, ReadError, ScanLimit, State};
 
+use crate::pacing::read_thread_cpu_time;
 use crate::{Reader, Writer};
 
 /// A [`Writer`] whose reads can fail with [`ReadError::NotCached`].
@@ -207,15 +207,13 @@ impl State for NonBlockingWriter {
 
 /// Also returns the time for which the thread did not run during `read`.
 fn measure_wait<T>(read: impl FnOnce() -> T) -> (T, Duration) {
-    let read_cpu_time =
-        || Duration::try_from(clock_gettime(ClockId::ThreadCPUTime)).unwrap_or_default();
-    let (initial_cpu_time, started_at) = (read_cpu_time(), Instant::now());
+    let (initial_cpu_time, started_at) = (read_thread_cpu_time(), Instant::now());
     let result = read();
     let elapsed = started_at.elapsed();
     if elapsed < MIN_COLD_WAIT {
         return (result, Duration::ZERO);
     }
-    (result, elapsed.saturating_sub(read_cpu_time().saturating_sub(initial_cpu_time)))
+    (result, elapsed.saturating_sub(read_thread_cpu_time().saturating_sub(initial_cpu_time)))
 }
 
 /// About the CPU time that a load and the repetition of its handler add.

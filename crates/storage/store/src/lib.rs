@@ -19,6 +19,7 @@ mod free_space;
 mod log;
 mod memtable;
 mod overlapped_writes;
+mod pacing;
 mod reclamation;
 mod restart_record;
 mod rows;
@@ -43,6 +44,7 @@ pub use files::{
 pub use free_space::{SweepThreshold, compute_reserved_bytes};
 pub use log::{Log, LogReader, RecordLocation, SurplusSegments, enable_direct_io, sync_and_evict};
 pub use overlapped_writes::{MAX_OVERLAPPED_WRITES, MIN_OVERLAPPED_BYTES, OverlappedWrites};
+pub use pacing::Pacer;
 pub use restart_record::{
     MAX_RESUMPTION_DELAY, RecordTime, RestartRecord, UPTIME_CLOCK, remove_restart_records,
 };

@@ -6,7 +6,7 @@ use vireo_state::Keyspace;
 
 use super::shared::ActiveSizes;
 use super::{Database, Shared};
-use crate::StoreError;
+use crate::{Pacer, StoreError};
 
 /// A quiet node checkpoints this often, so that deleted rows release their disk space.
 const MAX_CHECKPOINT_INTERVAL: Duration = Duration::from_secs(30);
@@ -14,6 +14,11 @@ const MAX_CHECKPOINT_INTERVAL: Duration = Duration::from_secs(30);
 const MAX_UNCOMPACTED_RUNS: usize = 64;
 
 impl Database {
+    /// Returns a pacer for background work of this thread, such as reading a checkpoint.
+    pub fn create_pacer(&self) -> Pacer {
+        Pacer::new(self.shared.get_engine().cpu_budget.clone())
+    }
+
     /// Returns whether [`Self::apply`] would now wait neither for a checkpoint nor for another thread.
     pub fn can_apply_without_blocking(&self) -> bool {
         let progress = self.shared.progress.try_lock();
@@ -33,12 +38,26 @@ pub(super) fn run_checkpoints(shared: &Shared) -> Result<(), StoreError> {
             return Ok(());
         }
         drop(progress);
-        write_checkpoint(shared)?;
+        write_checkpoint(shared, Pacing::Paced)?;
     }
 }
 
 /// Writes a checkpoint of the applied commits. An error fails the database.
-pub(super) fn write_checkpoint(shared: &Shared) -> Result<(), StoreError> {
+pub(super) fn write_checkpoint(shared: &Shared, pacing: Pacing) -> Result<(), StoreError> {
+    shared.progress.lock().urgent_checkpoint_count += usize::from(pacing == Pacing::Urgent);
+    let result = write_next_checkpoint(shared);
+    shared.progress.lock().urgent_checkpoint_count -= usize::from(pacing == Pacing::Urgent);
+    result
+}
+
+/// Whether a caller waits for a checkpoint. That also ends the pauses of the one before it.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Pacing {
+    Paced,
+    Urgent,
+}
+
+fn write_next_checkpoint(shared: &Shared) -> Result<(), StoreError> {
     let _checkpoint_guard = shared.checkpoint_lock.lock();
     // A later checkpoint would omit the rows that a failed one has left frozen.
     shared.check_failure()?;
@@ -63,9 +82,12 @@ fn flush_memtable(shared: &Shared) -> Result<(), StoreError> {
     let sequence = manifest.allocate_sequence(engine.get_next_sequence());
     manifest.table_bounds.end_sequence = Some(sequence + 1);
     shared.retry_while_disk_full(|| manifest.write_to(&shared.directory))?;
+    let mut pacer = Pacer::new(engine.cpu_budget.clone());
     for keyspace in Keyspace::ALL {
         let version = shared.retry_while_disk_full(|| {
-            engine.get_tree(keyspace).write_changes(sequence, frozen.iterate_changes(keyspace))
+            let pace = |_: &_| pacer.record_row(|| compute_lag(shared));
+            let changes = frozen.iterate_changes(keyspace).inspect(pace);
+            engine.get_tree(keyspace).write_changes(sequence, changes)
         })?;
         if let Some(version) = version {
             manifest.table_bounds.min_versions[keyspace as usize] = version;
@@ -82,6 +104,19 @@ fn flush_memtable(shared: &Shared) -> Result<(), StoreError> {
     drop(progress);
     layers.memtable.release_frozen_rows(frozen);
     Ok(())
+}
+
+/// Returns how far the running checkpoint is behind. It pauses less once the next one is a quarter
+/// due, and not at all from three quarters on.
+fn compute_lag(shared: &Shared) -> f64 {
+    let progress = shared.progress.lock();
+    if progress.urgent_checkpoint_count > 0 || progress.is_stopping {
+        return 1.0;
+    }
+    let memory_fraction =
+        progress.active.memory_bytes as f64 / shared.budget.write_buffer_bytes as f64;
+    let log_fraction = progress.active.log_bytes as f64 / shared.budget.log_bytes as f64;
+    2.0 * memory_fraction.max(log_fraction) - 0.5
 }
 
 fn wait_for_compaction(shared: &Shared) {

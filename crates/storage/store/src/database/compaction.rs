@@ -22,7 +22,7 @@ impl Database {
             self.write_checkpoint()?;
             for keyspace in Keyspace::ALL {
                 let sweep =
-                    || run_compaction(&self.shared, keyspace, |tree| tree.reclaim_space(true));
+                    || run_compaction(&self.shared, keyspace, |tree| reclaim_tree(tree, true));
                 while sweep().map_err(|error| self.shared.fail(error))? {}
             }
             Ok(())
@@ -45,7 +45,7 @@ pub(super) fn run_compactions(shared: &Shared, keyspace: Keyspace) -> Result<(),
                 || get_available_bytes(&shared.directory)
                     .is_ok_and(|bytes| bytes < reserved_bytes / 2 * 3);
             has_compacted =
-                run_compaction(shared, keyspace, |tree| tree.reclaim_space(is_space_low))?;
+                run_compaction(shared, keyspace, |tree| reclaim_tree(tree, is_space_low))?;
             next_sweep_at =
                 Instant::now() + (now.elapsed() * SWEEP_PAUSE_FACTOR).min(MAX_SWEEP_PAUSE);
         }
@@ -62,6 +62,13 @@ pub(super) fn run_compactions(shared: &Shared, keyspace: Keyspace) -> Result<(),
             return Ok(());
         }
     }
+}
+
+fn reclaim_tree(tree: &Tree, is_space_low: bool) -> Result<bool, StoreError> {
+    tree.set_urgent(is_space_low);
+    let result = tree.reclaim_space(is_space_low);
+    tree.set_urgent(false);
+    result
 }
 
 /// Damage does not stop the node, so that it keeps serving its intact accounts.

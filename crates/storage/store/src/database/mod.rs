@@ -195,6 +195,8 @@ impl Database {
             batches.map_err(|error| shared.record_failure(&mut progress, error))?;
         if !batch.is_empty() {
             shared.detach_writers(&mut progress);
+        } else if !payload.is_empty() {
+            shared.layers.load().engine.cpu_budget.record_commit();
         }
         let trusts_inserts = index > progress.manifest.max_written_index;
         for batch in [&batch, &suffix] {
@@ -233,7 +235,7 @@ impl Database {
 
     /// Writes a checkpoint of every applied commit, and blocks until it is durable.
     pub fn write_checkpoint(&self) -> Result<(), StoreError> {
-        checkpoint::write_checkpoint(&self.shared)
+        checkpoint::write_checkpoint(&self.shared, checkpoint::Pacing::Urgent)
     }
 
     /// Resolves once a write has failed, after which nothing commits. The process should exit.

@@ -50,6 +50,8 @@ pub(super) struct Progress {
     pub pending_writes: Option<Arc<PendingWrites>>,
     pub statistics: Statistics,
     pub is_stopping: bool,
+    /// The checkpoints for which a caller waits.
+    pub urgent_checkpoint_count: usize,
     /// For each keyspace, whether [`crate::Database::request_sweep`] follows its last sweep.
     pub sweep_requests: [bool; Keyspace::ALL.len()],
     /// When a write last failed for lack of disk space.

@@ -29,11 +29,13 @@ use vireo_state::Keyspace;
 
 use crate::StoreError;
 use crate::config::MemoryBudget;
+use crate::pacing::CpuBudget;
 
 const MAX_CACHED_DESCRIPTORS: u64 = 512;
 
 pub(crate) struct Engine {
     trees: Vec<Tree>,
+    pub cpu_budget: Arc<CpuBudget>,
 }
 
 impl Engine {
@@ -41,6 +43,7 @@ impl Engine {
     pub fn open(directory: &Path, budget: MemoryBudget) -> Result<Self, StoreError> {
         let cache = Arc::new(Cache::with_capacity_bytes(budget.block_cache_bytes));
         let open_tables = Arc::new(DescriptorTable::new(compute_descriptor_cache_capacity()));
+        let cpu_budget = Arc::new(CpuBudget::new());
         let open_tree = |keyspace| {
             let config = Config::new(
                 get_tree_path(directory, keyspace),
@@ -49,9 +52,10 @@ impl Engine {
             )
             .use_cache(cache.clone())
             .use_descriptor_table(Some(open_tables.clone()));
-            Tree::open(config, keyspace, budget)
+            Tree::open(config, keyspace, budget, cpu_budget.clone())
         };
-        Ok(Self { trees: Keyspace::ALL.into_iter().map(open_tree).collect::<Result<_, _>>()? })
+        let trees = Keyspace::ALL.into_iter().map(open_tree).collect::<Result<_, _>>()?;
+        Ok(Self { trees, cpu_budget })
     }
 
     /// Checks that each tree in `directory` exists and is safe to open.

@@ -10,7 +10,7 @@ use std::iter::Peekable;
 use std::panic::AssertUnwindSafe;
 use std::path::PathBuf;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 use std::time::SystemTime;
 
 use lsm_tree::compaction::filter::Context;
@@ -22,6 +22,7 @@ use super::blobs::BlobPointer;
 use super::tree::classify_read_error;
 use super::view::{EntryResult, View};
 use super::writeback::Writeback;
+use crate::pacing::{CpuBudget, Pacer};
 
 /// The compaction filter factory of one tree.
 pub(super) struct BlobRelocator {
@@ -30,6 +31,16 @@ pub(super) struct BlobRelocator {
     plan: AssertUnwindSafe<Mutex<Option<Plan>>>,
     /// Makes every merge fail. A filter is the engine's only way to interrupt one.
     pub is_cancelled: Arc<AtomicBool>,
+    cpu_budget: AssertUnwindSafe<Arc<CpuBudget>>,
+    pub lag: Arc<CompactionLag>,
+}
+
+/// How far the compaction of a tree is behind.
+#[derive(Default)]
+pub(super) struct CompactionLag {
+    /// The runs of level 0 beyond the number at which it is due.
+    pub excess_run_count: AtomicUsize,
+    pub is_urgent: AtomicBool,
 }
 
 /// Withdraws a plan that no merge has taken.
@@ -51,8 +62,9 @@ pub(super) struct Candidate {
 }
 
 impl BlobRelocator {
-    pub fn new(table_directory: PathBuf) -> Self {
-        Self { table_directory, plan: Default::default(), is_cancelled: Arc::default() }
+    pub fn new(table_directory: PathBuf, cpu_budget: Arc<CpuBudget>) -> Self {
+        let (plan, is_cancelled, lag) = Default::default();
+        Self { table_directory, plan, is_cancelled, cpu_budget: AssertUnwindSafe(cpu_budget), lag }
     }
 
     /// Makes the merge of the tables in `view` move the live values out of `files`.
@@ -62,6 +74,16 @@ impl BlobRelocator {
         let plan = Plan { file_ids, entries: entries.peekable(), _view: view };
         *self.plan.lock() = (!files.is_empty()).then_some(plan);
         PlanGuard(self)
+    }
+}
+
+impl CompactionLag {
+    /// See [`Pacer::pause_if_due`].
+    fn compute_fraction(&self) -> f64 {
+        match self.is_urgent.load(Ordering::Relaxed) {
+            true => 1.0,
+            false => self.excess_run_count.load(Ordering::Relaxed) as f64 / MAX_PACED_EXCESS_RUNS,
+        }
     }
 }
 
@@ -101,7 +123,8 @@ impl Factory for BlobRelocator {
     fn make_filter(&self, context: &Context) -> Box<dyn CompactionFilter> {
         let plan = self.plan.lock().take_if(|_| context.is_last_level);
         let writeback = Writeback::new(self.table_directory.clone());
-        Box::new(Filter { plan, is_cancelled: self.is_cancelled.clone(), writeback })
+        let (pacer, lag) = (Pacer::new(self.cpu_budget.clone()), self.lag.clone());
+        Box::new(Filter { plan, is_cancelled: self.is_cancelled.clone(), writeback, pacer, lag })
     }
 }
 
@@ -109,6 +132,8 @@ struct Filter {
     plan: Option<Plan>,
     is_cancelled: Arc<AtomicBool>,
     writeback: Writeback,
+    pacer: Pacer,
+    lag: Arc<CompactionLag>,
 }
 
 impl CompactionFilter for Filter {
@@ -117,6 +142,7 @@ impl CompactionFilter for Filter {
             return Err(lsm_tree::Error::Io(ErrorKind::Interrupted.into()));
         }
         self.writeback.add_bytes(TYPICAL_ROW_BYTES)?;
+        self.pacer.record_row(|| self.lag.compute_fraction());
         if let Some(plan) = &mut self.plan
             && item.is_indirection()
             && plan.contains_value(item.key()).map_err(classify_read_error)?
@@ -143,3 +169,5 @@ impl Plan {
 
 /// A filter cannot learn the length of a value without reading it.
 const TYPICAL_ROW_BYTES: usize = 64;
+/// Each further run slows the reads.
+const MAX_PACED_EXCESS_RUNS: f64 = 4.0;

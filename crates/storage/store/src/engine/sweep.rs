@@ -189,7 +189,13 @@ mod tests {
         let directory = tempfile::tempdir().unwrap();
         let config = lsm_tree::Config::new(&directory, Default::default(), Default::default());
         let budget = StoreConfig::default().compute_budget();
-        let mut tree = Tree::open(config, Keyspace::Timelines, budget).unwrap();
+        let mut tree = Tree::open(
+            config,
+            Keyspace::Timelines,
+            budget,
+            Arc::new(crate::pacing::CpuBudget::new()),
+        )
+        .unwrap();
         tree.get_available_bytes = |_| Ok(MIB / 2);
         let rows = ["deleted", "live"].map(|key| (Vec::from(key), Some(vec![1; MIB as usize])));
         tree.write_changes(0, rows.into_iter()).unwrap();

@@ -28,6 +28,7 @@ use crate::StoreError;
 use crate::config::MemoryBudget;
 use crate::error::is_unreadable;
 use crate::files::{create_directory, get_available_bytes, list_numbered_entries};
+use crate::pacing::CpuBudget;
 use crate::reclamation::drop_after_readers;
 use crate::rows::Change;
 
@@ -61,10 +62,11 @@ impl Tree {
         config: Config,
         keyspace: Keyspace,
         budget: MemoryBudget,
+        cpu_budget: Arc<CpuBudget>,
     ) -> Result<Self, StoreError> {
         let path = config.path.clone();
         create_directory(&path)?;
-        let relocator = Arc::new(BlobRelocator::new(path.join("tables")));
+        let relocator = Arc::new(BlobRelocator::new(path.join("tables"), cpu_budget));
         let config = config.with_compaction_filter_factory(Some(relocator.clone()));
         // Opening an existing tree writes no data.
         let exists = path.join("current").exists();
@@ -210,6 +212,11 @@ impl Tree {
             && self.classify_result(self.purge_files(cutoff).map(|()| true))?)
     }
 
+    /// Sets whether the next compactions run without pauses.
+    pub fn set_urgent(&self, is_urgent: bool) {
+        self.relocator.lag.is_urgent.store(is_urgent, Ordering::Relaxed);
+    }
+
     pub(super) fn cancel_compactions(&self) {
         self.relocator.is_cancelled.store(true, Ordering::Relaxed);
     }
@@ -316,6 +323,8 @@ impl Tree {
         view.add_filters(&mut filters);
         let previous_view = self.view.swap(Arc::new(view));
         self.disk_bytes.store(self.inner.disk_space(), Ordering::Relaxed);
+        let excess_count = self.count_uncompacted_runs().saturating_sub(self.get_max_run_count());
+        self.relocator.lag.excess_run_count.store(excess_count, Ordering::Relaxed);
         drop(filters);
         // The last owner deletes the replaced files, which would delay a reader.
         drop_after_readers(previous_view);
