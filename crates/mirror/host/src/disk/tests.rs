@@ -1,3 +1,4 @@
+use futures_util::FutureExt;
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
 use vireo_mirror_rules::{BlockLayout, ChainKey, PartLabel};
@@ -144,6 +145,41 @@ fn large_append_takes_one_sync_and_is_dropped_if_any_page_is_missing() {
         std::fs::write(path, content).unwrap();
         assert_eq!(read_blocks(&mut Disk::open(directory.path(), &key).unwrap()), blocks[..2]);
     }
+}
+
+/// A source that has dialed again repeats blocks whose write may still be in flight.
+#[test]
+fn ticket_of_a_repeated_block_waits_for_the_overlapped_write_of_that_block() {
+    let (directory, key) = (tempfile::tempdir().unwrap(), SecretKey::generate());
+    let mut disk = Disk::open(directory.path(), &key).unwrap();
+    let handle = SegmentHandle { id: SegmentId(1), epoch: 1, boot_id: disk.rules.boot_id() };
+    let blocks = [(1, 20_000), (2, 5000), (3, 100)].map(|(index, size)| create_block(index, size));
+    append_durably(&mut disk, &blocks[..1]);
+    let writes = disk.direct.writes.clone();
+    while writes.get_slow_latency().is_none() {
+        let write = || {
+            std::thread::sleep(std::time::Duration::from_millis(3));
+            Ok(())
+        };
+        writes.run_write(write).unwrap();
+    }
+    // No later write finishes before this one.
+    let (sender, receiver) = std::sync::mpsc::channel::<()>();
+    let write = move || receiver.iter().try_for_each(Ok);
+    writes.spawn_write(directory.path(), Some(write), |result| result).unwrap();
+
+    let tickets = [&blocks[1..2], &blocks[2..], &blocks[1..], &[]].map(|blocks| {
+        disk.append_blocks(SOURCE, handle, blocks).unwrap().unwrap();
+        disk.start_sync().unwrap()
+    });
+    let results = tickets.each_ref().map(|ticket| ticket.wait_for_writes().now_or_never());
+    let unfinished_count = writes.count_unfinished();
+    drop(sender);
+    assert_eq!((results, unfinished_count), ([const { None }; 4], Ok(3)));
+    assert_eq!(tickets.each_ref().map(|ticket| ticket.write_count), [2, 3, 3, 3]);
+    drop(disk);
+    assert_eq!(tickets[3].wait_for_writes().now_or_never(), Some(Ok(())));
+    assert_eq!(read_blocks(&mut Disk::open(directory.path(), &key).unwrap()), blocks);
 }
 
 fn create_block(index: u64, length: usize) -> Block {
