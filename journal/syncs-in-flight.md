@@ -1,0 +1,43 @@
+# Several syncs in flight
+
+Problem: with syncs of 10 ms, a commit took 24 ms and a message 50 (`limits/slow_syncs.toml`). A commit waited for the log's previous sync, and then for the
+mirror's. The minimum is one sync for each of a message's two commits.
+
+## The relay's log
+
+A start used to treat any later record behind an incomplete one as damage. With several writes in flight, a power loss causes exactly that.
+
+| Option | Result |
+|---|---|
+| Write in order, and overlap only the syncs | A disk may still store the writes in any order. On network block storage the write itself is the slow part |
+| Allow any three records behind an incomplete one | Weakens the detection of lost records on fast disks too |
+| **Each record states how many predecessors were in flight** | Chosen. Three spare bits of the sector's index. Without overlap, the bytes and the check are unchanged |
+
+The first append after such a start truncates the file. Otherwise a new record of the lost one's length would be followed by a stale one, which the next start would replay.
+A write that extends the file writes its zeros first, and one that starts a segment waits for all others.
+
+## The mirror
+
+Overlapping its journal would need a new format, and each record would have to wait for the direct writes that it lists. Direct writes already tolerate any order, because a start
+follows the hash chain. So on a slow disk, appends of 4 KiB or more go to the source's own file, and so does any append while such writes are in flight. The journal still blocks the thread,
+once a second. Every answer waits for all earlier writes, which also covers blocks that a second connection repeats.
+
+## When to overlap
+
+| Condition | Reason |
+|---|---|
+| Each of the last 16 writes took 3 ms or more | A fast disk keeps the path without threads. The minimum ignores waits behind a checkpoint |
+| 4 KiB are waiting | Hundreds of quiet relays may share one saturated disk, whose group sizes must keep absorbing the load |
+| Fewer than eight overlapped writes in a row took 1.5 times a single one | See below |
+
+The first version lacked the third condition. On a saturated disk, behind a fault injector that serializes the real syncs of one file, its median was 185 ms against 128 without overlap (one pair, load
+average 120). A disk that serves one write at a time makes each of four take four times as long, and then looks slower still.
+
+Each overlapped write has its own thread and its own open file: the kernel reports a failed writeback once to each open file, so a shared one could confirm a lost write.
+
+## One buffer
+
+A group's payload was copied to append the mirror's head row, decoded again, and framed in a new allocation. The log now frames the payload and the head row directly, in a reused buffer. In
+a profile, the remaining copies and the hash of the log's thread take under 0.5% of a relay, and its system calls 1.6%, so the commits of a group are still concatenated once.
+
+Not built: overlapping a Raft log, whose leader also waits for each small group's confirmation.
