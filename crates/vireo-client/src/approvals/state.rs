@@ -73,10 +73,8 @@ pub(crate) fn open_inherited_state(
         }
     }
     opener.store_changes()?;
-    // An approving device of an earlier release sends only its keys.
-    let (state, repairs): LinkState = decode(&bytes)
-        .or_else(|_| decode(&bytes).map(|state| (state, InheritedRepairs::default())))
-        .map_err(|error| create_error(error.to_string()))?;
+    let (state, repairs): LinkState =
+        decode(&bytes).map_err(|error| create_error(error.to_string()))?;
     AddedAt(parts.first().map_or(now, |part| part.key.timestamp().min(now))).store(database)?;
     let account_seed = state.account_seed;
     state.store(database)?;

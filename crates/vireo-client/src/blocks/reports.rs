@@ -1,7 +1,7 @@
 //! Decides whether a device that sends no block observations may rely on a restored block.
 //!
-//! A device of an earlier release or an HTTP client renews a block without a notice, and the home's
-//! settings do not change. So no block is withdrawn while such a device may have used the new home.
+//! An HTTP client renews a block without a notice, and the home's settings do not change.
+//! So no block is withdrawn while such a device may have used the new home.
 
 use std::collections::BTreeSet;
 

@@ -107,8 +107,7 @@ async fn fetch_only_device_key(
 ) -> Result<Option<Notice>> {
     let [device] = Vec::from_iter(list.iter_active())[..] else { return Ok(None) };
     match session.get_highest_key().await {
-        // A relay of an earlier release refuses the request.
-        Ok(MessageKey::MIN) | Err(Error::Refused(_)) => Ok(None),
+        Ok(MessageKey::MIN) => Ok(None),
         result => result.map(|key| Some(Notice::OnlyDeviceKey { device: device.id, key })),
     }
 }

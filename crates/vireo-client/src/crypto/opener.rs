@@ -12,7 +12,7 @@ use vireo_protocol::{
 use super::cipher::decrypt_once;
 use super::fallback::{replace_stored_key, update_stored_key};
 use super::prekeys::SuspectPrekeys;
-use super::ratchets::{Ratchets, retain_session};
+use super::ratchets::Ratchets;
 use crate::payload::{Header, Payload, Purpose};
 use crate::peer::{Peer, Recipient};
 use crate::profile::device_lists::{load_device_list, store_device_list};
@@ -78,13 +78,6 @@ impl<'a> Opener<'a> {
     /// Makes the next message to `peer` start a session from the key in its last recorded header.
     pub fn record_session_request(&mut self, peer: Peer) {
         self.requesting_peers.insert(peer);
-    }
-
-    /// Keeps the session that `payload` needs, which is decrypted only later.
-    pub fn retain_session(&self, peer: Peer, payload: &Payload) -> Result<()> {
-        let wrapped =
-            payload.wrapped_keys.iter().find(|wrapped| wrapped.device == self.recipient.device);
-        wrapped.map_or(Ok(()), |wrapped| retain_session(self.database, peer, wrapped))
     }
 
     /// Decrypts a message out of timeline order.

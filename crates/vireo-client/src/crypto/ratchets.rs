@@ -384,20 +384,6 @@ fn is_ratchet_step_due(session: &Session) -> bool {
     matches!(message, Ok(OlmMessage::Normal(message)) if message.chain_index() == 0)
 }
 
-/// Keeps a transient session on which an earlier release of `peer` has replied, until that is read.
-pub(super) fn retain_session(
-    database: &Connection,
-    peer: Peer,
-    wrapped: &WrappedKey,
-) -> Result<()> {
-    let sql =
-        "UPDATE olm_sessions SET kind = ? WHERE owner = ? AND peer = ? AND tag = ? AND kind = ?";
-    let [permanent, transient] =
-        [SessionKind::Permanent, SessionKind::TransientOutbound].map(Encoded);
-    let parameters = (permanent, wrapped.device.0, Encoded(peer), wrapped.session_tag, transient);
-    database.execute_cached(sql, parameters).map(drop)
-}
-
 /// Deletes expired inherited keys, and sessions that have long been superseded.
 ///
 /// `read_through` is the time of the last entry read, so that unread entries keep their keys.

@@ -178,12 +178,14 @@ impl<'a> Sealer<'a> {
 
     /// Returns the content with which the next envelope carries `notice`.
     pub fn encode_notice(&mut self, notice: &Notice) -> Vec<u8> {
-        let Some(fallback) = notice.to_fallback() else { return encode(notice) };
+        if notice.is_content() {
+            return encode(notice);
+        }
         self.add_extension(Extension::Notice(notice.clone()));
         if let Notice::Replayed { .. } = notice {
             self.add_extension(Extension::OnlyShownIds);
         }
-        encode(&fallback)
+        encode(&Notice::EMPTY)
     }
 
     /// Announces that the next `row_count` rows are for the same `devices` as the last one.
@@ -236,12 +238,8 @@ impl<'a> Sealer<'a> {
             self.add_extension(Extension::TransientSessions(transient_tags));
         }
         let fallback_key = self.fallback_key;
-        let is_withheld =
-            purpose == Purpose::Message && original_key.is_none() && devices.is_empty();
-        let token = match has_token {
-            true => Some(RepairToken::derive(&self.sender.device_key.to_seed(), message_id)),
-            false => is_withheld.then_some(RepairToken::INVALID),
-        };
+        let token =
+            has_token.then(|| RepairToken::derive(&self.sender.device_key.to_seed(), message_id));
         let header = Header { id: message_id, original_key, fallback_key, token };
         let previous_key = match self.flow_keys.insert(recipient, key) {
             Some(previous_key) => previous_key,

@@ -39,7 +39,6 @@ pub(super) async fn check_for_gap(context: &Context, keys: &Arc<Mutex<KeyState>>
         Ok(())
     };
     let should_retry = |error: &Error| matches!(error, Error::Profile(_));
-    // A relay of an earlier release refuses the request.
     if let Err(error) = context.federation.options().retry_request(attempt, should_retry).await {
         tracing::debug!(%error, "cannot compare the profile's last key with the home's");
     }

@@ -164,7 +164,7 @@ impl Header {
 #[derive(Serialize, Deserialize)]
 pub(crate) enum Extension {
     Receipts(Vec<ReadReceipt>),
-    /// Replaces the notice in the ciphertext, which is its [`Notice::to_fallback`].
+    /// Replaces the notice in the ciphertext, which is [`Notice::EMPTY`].
     Notice(Notice),
     /// The sessions of this envelope that the sender may delete before it reads a reply.
     TransientSessions(Vec<SessionTag>),
@@ -221,8 +221,7 @@ const HEADER_VERSION: usize = 1;
 pub(crate) struct RepairToken([u8; 16]);
 
 impl RepairToken {
-    /// Stands for no token in a message that is encrypted for no device. A client that does not report
-    /// such a message requests it instead, and reports the failure of that repair.
+    /// Stands for no token in a message that ae6e30d has encrypted for no device.
     pub const INVALID: Self = Self([0; 16]);
 
     pub fn derive(device_seed: &[u8; 32], id: HeaderId) -> Self {

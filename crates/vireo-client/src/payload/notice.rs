@@ -79,27 +79,21 @@ impl Notice {
         }
     }
 
-    /// Returns what a client without extensions gets instead, if it could not decode this notice.
-    pub fn to_fallback(&self) -> Option<Self> {
-        match *self {
-            Self::RepairRefused { device, id, reason: RepairFailure::AlreadyRead } => {
-                Some(Self::RepairRefused { device, id, reason: RepairFailure::NotPermitted })
-            }
-            // No envelope has this key, so the request only starts a session.
-            Self::Replayed { device, .. } => {
-                Some(Self::CopyRequest { device, key: MessageKey::MIN })
-            }
+    /// Returns whether the notice is the envelope's content. Any other is an extension beside [`Self::EMPTY`],
+    /// so that a client that does not know it skips it.
+    pub fn is_content(&self) -> bool {
+        matches!(
+            self,
             Self::RepairRequest { .. }
-            | Self::RepairRefused { .. }
-            | Self::RepairEnded { .. }
-            | Self::RepairAbandoned { .. }
-            | Self::CopyRequest { .. }
-            | Self::Undelivered { .. }
-            | Self::DevicesChanged { .. }
-            | Self::Offer { .. }
-            | Self::OfferAnswer { .. } => None,
-            _ => Some(Self::EMPTY),
-        }
+                | Self::RepairRefused { .. }
+                | Self::RepairEnded { .. }
+                | Self::RepairAbandoned { .. }
+                | Self::CopyRequest { .. }
+                | Self::Undelivered { .. }
+                | Self::DevicesChanged { .. }
+                | Self::Offer { .. }
+                | Self::OfferAnswer { .. }
+        )
     }
 
     /// Returns whether only this notice records that a timeline entry was not read.

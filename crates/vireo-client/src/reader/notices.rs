@@ -25,7 +25,6 @@ impl EntryReader<'_> {
             &payload.decode_receipts(),
         )?;
         if payload.purpose != Purpose::Notice {
-            self.opener.retain_session(peer, &payload)?;
             return Ok(false);
         }
         let notice = payload.decode_notice().map_err(create_unreadable_error)?;
@@ -81,10 +80,8 @@ impl EntryReader<'_> {
                 record_archive(self.database, archive)?;
                 Ok(EntryKind::Control)
             }
-            Notice::Replayed { device, ids } if !payload.has_only_shown_ids() => {
-                self.to_repairs().handle_ambiguous_replay(peer, device, &ids)?;
-                Ok(EntryKind::Control)
-            }
+            // An unread notice of a release before ae6e30d also names messages that were only requested.
+            Notice::Replayed { .. } if !payload.has_only_shown_ids() => Ok(EntryKind::Control),
             _ => Ok(self.to_repairs().handle_notice(peer, notice)?),
         }
     }

@@ -3,7 +3,6 @@
 //! Requests and answers are messages, so they share the relays' durability and order. Each is
 //! handled in the transaction that stores its history entry. `docs/encryption.md` has the rules.
 
-mod ambiguous_replays;
 mod copied_messages;
 pub(crate) mod failures;
 pub(crate) mod forgotten_messages;

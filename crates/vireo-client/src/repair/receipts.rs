@@ -84,10 +84,6 @@ impl Repairs<'_> {
     /// Records that `reader` had shown the messages `ids` before it was restored.
     pub(super) fn handle_replayed_messages(self, reader: Peer, ids: &[HeaderId]) -> Result<()> {
         for &id in ids {
-            // A device of an earlier release also names the messages that it had requested.
-            if self.is_resend_due(reader, id)? {
-                continue;
-            }
             let sql = "UPDATE sent SET replayed_by = ? WHERE message_id = ? AND recipient = ?";
             self.database.execute_cached(sql, (reader.device.0, id.0, reader.account.0))?;
         }

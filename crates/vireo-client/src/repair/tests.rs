@@ -431,22 +431,6 @@ fn timeline_gap_repeats_a_request_whose_attempts_are_exhausted() {
 }
 
 #[test]
-fn replay_repeats_only_a_resend_that_a_recovery_may_have_lost() {
-    // The account's incarnation is 1.
-    for (incarnation, is_repeated) in [(1, false), (0, true)] {
-        let fixture = Fixture::new();
-        let (requester, original) = (fixture.addressee, fixture.store_message(1));
-        assert_eq!(fixture.send_request(Duration::ZERO, requester, original, None), Some(Ok(())));
-        let key = MessageKey::generate_after(original.key, START_TIME);
-        resends::store_resend_key(&fixture.database, requester, original.id, key, incarnation)
-            .unwrap();
-        let repairs = fixture.to_repairs(Duration::ZERO);
-        repairs.handle_ambiguous_replay(requester, repairs.own.device, &[original.id]).unwrap();
-        assert_eq!(repairs.is_resend_due(requester, original.id), Ok(is_repeated));
-    }
-}
-
-#[test]
 fn expired_message_is_not_resent_and_keeps_its_status() {
     let fixture = Fixture::new();
     let (original, status) =
