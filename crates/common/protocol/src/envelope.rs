@@ -34,15 +34,10 @@ pub struct Message {
 }
 
 impl Message {
-    /// The start of a silent message's ciphertext. It is a two-byte encoding of the integer 0, with which
-    /// the library's other messages start, so a library that does not know it reads an ordinary message.
-    pub const SILENT_PREFIX: [u8; 2] = [0x80, 0];
-
-    /// Returns whether the sender asks that no device be woken: the ciphertext starts with
-    /// [`Self::SILENT_PREFIX`] and the sender's id.
+    /// Returns whether the sender asks that no device be woken: the ciphertext starts with the byte `0x80`
+    /// or `0x82`, the byte 0 and the sender's id.
     pub fn is_silent(&self) -> bool {
-        let rest = self.ciphertext.strip_prefix(&Self::SILENT_PREFIX);
-        rest.is_some_and(|rest| rest.starts_with(&self.flow.sender.0))
+        matches!(&self.ciphertext[..], [0x80 | 0x82, 0, rest @ ..] if rest.starts_with(&self.flow.sender.0))
     }
 
     /// Returns whether this holds copies of sent messages for the sender's other devices: it is

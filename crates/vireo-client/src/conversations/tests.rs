@@ -236,6 +236,22 @@ fn deletion_for_everyone_removes_the_queued_copies_and_resends() {
 }
 
 #[test]
+fn only_a_notice_that_carries_nothing_but_receipts_is_silent() {
+    let alice = TestDevice::generate();
+    let (sender, author) = (alice.to_sender(), alice.identity.account);
+    let mut sealer = Sealer::new(&alice.database, &sender).unwrap();
+    let deletion = Notice::Deleted { author, target: TARGET, is_for_everyone: true };
+    for (row_id, notice) in [(1, Notice::EMPTY), (2, deletion)] {
+        let content = sealer.encode_notice(&notice);
+        sealer.encrypt_row(row_id, author, &[], Purpose::Notice, &content).unwrap();
+    }
+    sealer.store_changes().unwrap();
+    let messages = alice.take_sealed_messages();
+    assert_eq!(Vec::from_iter(messages.iter().map(Message::is_silent)), [true, false]);
+    assert_eq!(alice.store_message(&messages[0]), EntryKind::Control);
+}
+
+#[test]
 fn relay_recognizes_only_a_silent_message_as_silent() {
     let (alice, bob) = (TestDevice::generate(), TestDevice::generate());
     for is_silent in [true, false] {

@@ -245,7 +245,11 @@ impl<'a> Sealer<'a> {
             Some(previous_key) => previous_key,
             None => load_flow_key(self.database, recipient)?,
         };
-        let is_silent = self.extensions.iter().any(|extension| matches!(extension, Extension::Attributes(attributes) if attributes.is_silent));
+        // An empty notice without another one only carries receipts.
+        let is_silent = match purpose {
+            Purpose::Notice => content == encode(&Notice::EMPTY) && !self.extensions.iter().any(|extension| matches!(extension, Extension::Notice(_))),
+            _ => self.extensions.iter().any(|extension| matches!(extension, Extension::Attributes(attributes) if attributes.is_silent)),
+        };
         wrapped_keys.extend(self.extensions.drain(..).map(|extension| extension.to_wrapped_key()));
         wrapped_keys.push(header.to_wrapped_key(previous_key));
         let ciphertext = match purpose {
@@ -257,7 +261,8 @@ impl<'a> Sealer<'a> {
         self.row_ids.push(id);
         let mut ciphertext = encode(&payload);
         if is_silent {
-            ciphertext.splice(..1, Message::SILENT_PREFIX);
+            // The two-byte encoding of `purpose`, which a client that does not know it reads as usual.
+            ciphertext.splice(..1, [0x80 | ciphertext[0], 0]);
         }
         self.messages.push(Message { flow, key, ciphertext: ciphertext.into() });
         if self.messages.len() == 1 << MAX_PROOF_LENGTH {
