@@ -73,6 +73,10 @@ async fn old_client_shows_edits_as_messages_and_its_upgrade_keeps_them_deletable
     run_command(BINARY, "alice", &create).await;
     let bob = run_command(&old_binary, "bob", &create).await.pop().unwrap();
     let bob = bob["account"].as_str().unwrap();
+    let profile = federation.root_directory().join("alice");
+    let arguments = ["--profile", profile.to_str().unwrap(), "send", bob, "typing", "--ephemeral"];
+    let detail = run_cli(&arguments, "").await.expect_error("invalid_request");
+    assert!(detail.contains("too old"), "{detail}");
     let mut ids = Vec::new();
     for options in [&["silent", "--silent"][..], &["expiring", "--lifetime", "1h"]] {
         let lines = run_command(BINARY, "alice", &[&["send", bob], options].concat()).await;

@@ -61,6 +61,7 @@ mod test_device;
 
 pub use approvals::code::LinkCode;
 pub use client::Client;
+pub use client::ephemerals::{EphemeralMessage, EphemeralStream, MAX_EPHEMERAL_BYTES};
 pub use client::link::LinkRequest;
 pub use client::recovery::OLD_HOME_TIMEOUT;
 pub use client::sending::{Outgoing, Saved};

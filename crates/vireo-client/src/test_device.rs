@@ -8,12 +8,14 @@ use vireo_protocol::{
     encode,
 };
 
+use crate::crypto::ephemerals::{open_ephemeral, seal_ephemeral};
 use crate::crypto::opener::OpenError;
 use crate::crypto::prekeys::{create_identity, create_prekey_upload};
 use crate::crypto::ratchets::Run;
 use crate::crypto::sealer::{Sealer, Sender};
 use crate::entry::START_CURSOR;
 use crate::message_id::HeaderId;
+use crate::payload::attributes::Target;
 use crate::payload::notice::Notice;
 use crate::payload::{Original, Purpose};
 use crate::peer::Recipient;
@@ -147,6 +149,11 @@ impl TestDevice {
             Notice::RepairAbandoned { original, reason },
             Notice::CopyRequest { device: device.id, key },
             Notice::Undelivered { recipient: account, key, outbox_id: Some(1), status },
+            Notice::Deleted {
+                author: account,
+                target: Target { id, key: Some(key) },
+                is_for_everyone: true,
+            },
         ];
         let (purpose, plaintext) = match notices.get(index % (notices.len() + 1)) {
             Some(notice) => (Purpose::Notice, encode(notice)),
@@ -158,6 +165,20 @@ impl TestDevice {
         sealer.encrypt_row(1, account, &[device], purpose, &edit(plaintext)).unwrap();
         sealer.store_changes().unwrap();
         self.open_message(&other.take_sealed_messages()[0]).unwrap_err();
+    }
+
+    /// Opens an ephemeral message whose ciphertext `edit` has changed before it is signed. Panics if that
+    /// fails the profile or yields other content.
+    pub fn receive_ephemeral(&self, edit: impl Fn(Vec<u8>) -> Vec<u8>) {
+        let (sender, devices) = (self.to_sender(), [self.identity.to_device()]);
+        let mut message =
+            seal_ephemeral(&self.database, &sender, sender.account, &devices, b"text")
+                .unwrap()
+                .record;
+        message.ciphertext = edit(message.ciphertext.to_vec()).into();
+        let message = sender.device_key.sign(FEDERATION, message);
+        let content = open_ephemeral(&self.database, self.to_recipient(), &message).unwrap();
+        assert!(content.is_none_or(|content| content == "text"));
     }
 
     pub(crate) fn take_sealed_messages(&self) -> Vec<Message> {

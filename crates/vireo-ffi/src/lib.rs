@@ -1,6 +1,7 @@
 //! The UniFFI interface of `vireo-client`, from which the Python package is generated. It converts
 //! types and has no logic of its own.
 
+mod ephemerals;
 #[cfg(all(target_os = "linux", target_pointer_width = "64"))]
 mod file_locks;
 mod handle;
@@ -17,6 +18,7 @@ use futures_util::future::{BoxFuture, Shared, try_join_all};
 use parking_lot::Mutex;
 use vireo_client::{self as client, Cursor, PushSubscription, Scope};
 
+use crate::ephemerals::EphemeralStream;
 use crate::handle::ClientHandle;
 use crate::messages::{Conversation, ConversationMessage, OutboxMessage};
 use crate::process::{ProcessLocal, run_call};
@@ -146,6 +148,21 @@ impl Client {
                 Ok(outgoing.iter().map(client::Outgoing::outbox_id).collect())
             })
             .await
+    }
+
+    /// Sends up to 4 KiB to those devices of `recipient` that read their timeline now, in one attempt.
+    /// Nothing stores it, and it may be lost.
+    async fn send_ephemeral(&self, recipient: String, content: Vec<u8>) -> Result<()> {
+        self.0
+            .run_call(|client| async move {
+                Ok(client.send_ephemeral(parse_text(&recipient)?, content).await?)
+            })
+            .await
+    }
+
+    /// Starts receiving ephemeral messages, and storing the timeline's entries.
+    async fn open_ephemerals(&self) -> Result<EphemeralStream> {
+        EphemeralStream::open(self.0.clone()).await
     }
 
     /// Lists the messages that the home has not saved yet, oldest first, without the network.

@@ -213,6 +213,19 @@ class PackageTest(unittest.IsolatedAsyncioTestCase):
         self.assertEqual((await anext(timeline)).kind, vireo.EntryKind.DELETED)
         self.assertEqual(await bob.read_messages([message.id]), [None])
 
+    async def test_ephemeral_stream_gets_a_message_and_ends_with_its_client(self) -> None:
+        alice, bob = await self.create_client("alice", 0), await self.create_client("bob", 1)
+        stream = await bob.open_ephemerals()
+        await alice.send(bob.get_account_id(), b"connected")
+        await anext(vireo.stream_timeline(bob))
+        await alice.send_ephemeral(bob.get_account_id(), b"typing")
+        message = await asyncio.wait_for(stream.next_message(), 30)
+        self.assertEqual((message.sender, message.content), (alice.get_account_id(), b"typing"))
+        waiting = asyncio.create_task(stream.next_message())
+        await bob.close()
+        with self.assertRaisesRegex(vireo.Error.Failed, "closed"):
+            await asyncio.wait_for(waiting, 30)
+
     async def test_queued_message_is_listed_and_cancelled(self) -> None:
         account = (await self.create_client("alice", 0)).get_account_id()
         self.federation.terminate()

@@ -2,7 +2,7 @@
 
 use crate::{
     AccountId, AccountInfo, AccountRequest, AccountResponse, ApiError, DeviceId, EncryptedTagKey,
-    ErrorCode, InitialSettings, KeyBundle, KeyQuery, Login, MessageKey, MessageStatus,
+    Ephemeral, ErrorCode, InitialSettings, KeyBundle, KeyQuery, Login, MessageKey, MessageStatus,
     MoveOrRecover, Placement, PlacementStatus, ReadTimeline, RelayDescriptor, RelayId, Request,
     Response, SettingsPage, SettingsQuery, Signed, StandbyPolicy, Submit, TimelinePage, Timestamp,
 };
@@ -99,6 +99,11 @@ pub fn get_tag_key(device: DeviceId, recipient: Option<AccountId>) -> Call<Encry
         request: Request::GetTagKey { device, recipient },
         parse_response: Response::into_tag_key,
     }
+}
+
+/// [`Request::SendEphemeral`].
+pub fn send_ephemeral(message: Signed<Ephemeral>) -> Call<()> {
+    Call { request: Request::SendEphemeral(Box::new(message)), parse_response: Response::into_done }
 }
 
 /// [`Request::Place`].

@@ -3,8 +3,8 @@
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    ApiError, DeviceId, EncryptedTagKey, FlowOperation, KeyBundle, KeyQuery, PeerMessage, Receipt,
-    Signed,
+    ApiError, DeviceId, EncryptedTagKey, Ephemeral, FlowOperation, KeyBundle, KeyQuery,
+    PeerMessage, Receipt, Signed,
 };
 
 /// The ALPN name of peer links. It has no version, so that relays of any two versions exchange
@@ -52,13 +52,15 @@ pub enum LinkFrame {
     TagKeyRequest(u64, DeviceId),
     /// Answers the `TagKeyRequest` with the same id; none if the device's id is no usable public key.
     TagKeyResponse(u64, Option<EncryptedTagKey>),
+    /// For the subscribed devices of an account whose home is the other side. Needs protocol version 4.
+    Ephemeral(Box<Signed<Ephemeral>>),
 }
 
 impl LinkFrame {
     /// Returns the frame's form in protocol version 3, if it has one.
     pub fn into_version_3(mut self) -> Option<Self> {
         match &mut self {
-            Self::TagKeyRequest(..) | Self::TagKeyResponse(..) => return None,
+            Self::TagKeyRequest(..) | Self::TagKeyResponse(..) | Self::Ephemeral(_) => return None,
             Self::Message(PeerMessage::FlowRequest(request)) => {
                 if let FlowOperation::Deliver { extensions, .. } = &mut request.operation {
                     extensions.0.clear();

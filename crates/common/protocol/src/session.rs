@@ -8,9 +8,9 @@ use utoipa::ToSchema;
 
 use crate::{
     AccountId, AccountRequest, AccountResponse, ApiError, Cursor, DeviceId, EncryptedTagKey,
-    ErrorCode, FederationInfo, InitialSettings, KeyQuery, MIN_PROTOCOL_VERSION, MessageKey,
-    MessageStatus, MoveOrRecover, Nonce, PROTOCOL_VERSION, Placement, Receipt, RelayDescriptor,
-    RelayId, Signable, Signed, TimelineEntry, Timestamp,
+    Ephemeral, ErrorCode, FederationInfo, InitialSettings, KeyQuery, MIN_PROTOCOL_VERSION,
+    MessageKey, MessageStatus, MoveOrRecover, Nonce, PROTOCOL_VERSION, Placement, Receipt,
+    RelayDescriptor, RelayId, Signable, Signed, TimelineEntry, Timestamp,
 };
 
 /// A frame from a device.
@@ -77,6 +77,9 @@ pub enum Request {
         /// The account whose home is to issue the key, which needs a login; none for this relay.
         recipient: Option<AccountId>,
     },
+    /// Forwards a message of the logged-in device to the recipient's subscribed devices, once. Needs protocol
+    /// version 4. Answered with `Account(Done)`.
+    SendEphemeral(Box<Signed<Ephemeral>>),
 }
 
 /// The id of any number of requests whose responses the device does not wait for.
@@ -136,6 +139,8 @@ pub enum RelayFrame {
     Receipt(Signed<Receipt>),
     /// The last frame: why the relay closes the connection, for example `moved`.
     Closing(ApiError),
+    /// An unverified message that no timeline has. Needs protocol version 4.
+    Ephemeral(Box<Signed<Ephemeral>>),
 }
 
 /// A relay's description of itself.

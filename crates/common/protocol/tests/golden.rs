@@ -15,7 +15,9 @@ fn golden_vectors_are_unchanged() {
     let records = add_signed_records(&mut vectors);
     add_peer_messages(&mut vectors, &records);
     add_link_frames(&mut vectors, &records);
+    let flow = records.envelope.message.flow;
     add_session_frames(&mut vectors, records);
+    add_ephemeral_frames(&mut vectors, flow);
     expect_test::expect_file!["golden.jsonl"].assert_eq(&vectors.0);
 }
 
@@ -177,6 +179,17 @@ fn add_link_frames(vectors: &mut Vectors, records: &Records) {
         LinkFrame::OfferRefused(OfferRefusal::PeerPortUnreachable),
     ];
     frames.iter().for_each(|frame| vectors.add_value("LinkFrame", frame));
+}
+
+fn add_ephemeral_frames(vectors: &mut Vectors, flow: FlowId) {
+    let message = Ephemeral { flow, sent_at: TIME, ciphertext: vec![1; 5].into() };
+    let message = Box::new(
+        vectors.add_signed("Ephemeral", create_key(3).sign(create_key(1).to_id(), message)),
+    );
+    let request = Request::SendEphemeral(message.clone());
+    vectors.add_value("ClientFrame", &ClientFrame { request_id: 3, request });
+    vectors.add_value("LinkFrame", &LinkFrame::Ephemeral(message.clone()));
+    vectors.add_value("RelayFrame", &RelayFrame::Ephemeral(message));
 }
 
 fn add_session_frames(vectors: &mut Vectors, records: Records) {

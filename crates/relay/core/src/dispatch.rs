@@ -6,7 +6,7 @@ use std::time::Duration;
 use vireo_protocol::{AccountId, FlowOperation, PeerMessage, RelayId};
 use vireo_state::ReadError;
 
-use crate::account::{IndexScans, handle_key_query, handle_request};
+use crate::account::{IndexScans, check_ephemeral, handle_key_query, handle_request};
 use crate::admin::QueryHandler;
 use crate::lookup::{Lookups, Purpose};
 use crate::placement::{Transfers, delete_copy};
@@ -75,6 +75,9 @@ impl StateMachines {
             }
             Input::GetKeys { request_id, ref query } => {
                 handle_key_query(transaction, request_id, query)
+            }
+            Input::CheckEphemeral { request_id, account, sender } => {
+                check_ephemeral(transaction, request_id, account, sender)
             }
             Input::Peer { peer, ref message } => {
                 self.handle_peer_message(transaction, peer, message)

@@ -53,6 +53,15 @@ pub enum Input {
         /// The query.
         query: KeyQuery,
     },
+    /// Asks whether `account` is at this relay, is open and accepts messages from `sender`. Changes nothing.
+    CheckEphemeral {
+        /// Echoed in [`Output::Reply`].
+        request_id: RequestId,
+        /// The sender or the recipient of an ephemeral message.
+        account: AccountId,
+        /// Its sender.
+        sender: AccountId,
+    },
     /// A message from a relay, possibly this one. Pass an `OfferMove` only if policy admits it.
     Peer {
         /// The relay that the link authenticated.
@@ -127,6 +136,7 @@ impl Input {
     pub fn account(&self) -> Option<AccountId> {
         match self {
             Self::Request { account, .. }
+            | Self::CheckEphemeral { account, .. }
             | Self::LookedUp { account, .. }
             | Self::Register { account, .. } => Some(*account),
             Self::Place { placement, .. } => Some(placement.route.account),
@@ -148,6 +158,7 @@ impl Input {
             Self::Request { request_id, .. }
             | Self::Place { request_id, .. }
             | Self::MoveOrRecover { request_id, .. }
+            | Self::CheckEphemeral { request_id, .. }
             | Self::GetKeys { request_id, .. } => {
                 Some(Output::Reply { request_id, result: Err(error) })
             }
@@ -188,6 +199,7 @@ impl Verify for Input {
             Self::Claim(route) => route.add_checks(checks),
             Self::Departure(route) => route.add_checks(checks),
             Self::GetKeys { .. }
+            | Self::CheckEphemeral { .. }
             | Self::LookedUp { .. }
             | Self::LinkChanged(_)
             | Self::CreditAvailable(_)

@@ -21,7 +21,11 @@ impl SendQueue {
         }
         let is_bulk = byte_count >= MIN_BULK_BYTES
             && matches!(frame, LinkFrame::Message(PeerMessage::PullReply(_)));
-        let max_bytes = if is_connected { MAX_ORDINARY_BYTES } else { MAX_UNCONNECTED_BYTES };
+        let max_bytes = match frame {
+            LinkFrame::Ephemeral(_) => MAX_BYTES_BEFORE_EPHEMERAL,
+            _ if is_connected => MAX_ORDINARY_BYTES,
+            _ => MAX_UNCONNECTED_BYTES,
+        };
         if !is_bulk && self.ordinary_bytes < max_bytes {
             self.ordinary_bytes += byte_count;
             self.ordinary_frames.push(frame);
@@ -79,6 +83,7 @@ pub(crate) fn estimate_frame_bytes(frame: &LinkFrame) -> u64 {
             encode(frame).len().max(MESSAGE_HEADER_BYTES)
         }
         LinkFrame::TagKeyRequest(..) | LinkFrame::TagKeyResponse(..) => MESSAGE_HEADER_BYTES,
+        LinkFrame::Ephemeral(message) => MESSAGE_HEADER_BYTES + message.ciphertext.len(),
         _ => 0,
     }) as u64
 }
@@ -98,6 +103,8 @@ pub fn get_chunk_bytes(message: &PeerMessage) -> usize {
 
 /// About the size of a verdict.
 const MESSAGE_HEADER_BYTES: usize = 160;
+/// A link that has queued this much drops ephemeral messages, which would delay deliveries.
+const MAX_BYTES_BEFORE_EPHEMERAL: u64 = 128 << 10;
 const MIN_BULK_BYTES: u64 = 64 << 10;
 const MAX_ORDINARY_BYTES: u64 = 8 << 20;
 const MAX_UNCONNECTED_BYTES: u64 = 64 << 10;

@@ -8,8 +8,9 @@ use futures_util::future::BoxFuture;
 use tokio::time::{Instant, sleep, timeout_at};
 use vireo_core::{Input, RequestId};
 use vireo_protocol::{
-    AccountId, AccountRequest, ApiError, DeviceId, EncryptedTagKey, ErrorCode, InitialSettings,
-    KeyBundle, KeyQuery, MoveOrRecover, Placement, Receipt, RelayInfo, Signed, Timestamp,
+    AccountId, AccountRequest, ApiError, DeviceId, EncryptedTagKey, Ephemeral, ErrorCode,
+    InitialSettings, KeyBundle, KeyQuery, MoveOrRecover, Placement, Receipt, RelayInfo, Signed,
+    Timestamp,
 };
 use vireo_transport::LINK_MONITOR;
 
@@ -125,6 +126,10 @@ impl Backend for Relay {
                 None => self.issue_tag_key(device),
             }
         })
+    }
+
+    fn send_ephemeral(&self, message: Signed<Ephemeral>) -> BoxFuture<'_, Result<(), ApiError>> {
+        Box::pin(async { self.get_serving_leader()?.send_ephemeral(message).await })
     }
 
     fn get_receipt(&self) -> Option<Signed<Receipt>> {

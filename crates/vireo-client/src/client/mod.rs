@@ -6,6 +6,7 @@ mod closure;
 mod contacts;
 mod conversations;
 mod devices;
+pub(crate) mod ephemerals;
 mod key_export;
 pub(crate) mod link;
 mod outcomes;
@@ -18,6 +19,7 @@ pub(crate) mod timeline;
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
+use quick_cache::sync::Cache;
 use rusqlite::Connection;
 use serde::{Deserialize, Serialize};
 use tokio::sync::{Mutex, Notify, RwLock, mpsc, watch};
@@ -182,6 +184,8 @@ impl Client {
             key_queries: PrioritySemaphore::new(MAX_CONCURRENT_QUERIES),
             outages: Default::default(),
             review: Review::default(),
+            ephemerals: OnceLock::new(),
+            ephemeral_recipients: Cache::new(MAX_EPHEMERAL_RECIPIENTS),
             run: Run::generate(),
             tag_keys,
         });
@@ -304,6 +308,7 @@ fn delete_abandoned_state(database: &Connection) -> Result<()> {
     )?)
 }
 
+const MAX_EPHEMERAL_RECIPIENTS: usize = 1024;
 const MAX_QUEUED_RESOLUTIONS: usize = 16 * 1024;
 /// Two key queries and a submit.
 const CLOSE_ROUND_TRIP_COUNT: u32 = 3;

@@ -125,7 +125,7 @@ impl Client {
         Ok(entry_count + profile.erase(move |database| delete_entries(database, through)).await?)
     }
 
-    fn start_inbox(&self) -> watch::Receiver<Option<Result<Cursor>>> {
+    pub(super) fn start_inbox(&self) -> watch::Receiver<Option<Result<Cursor>>> {
         self.inbox.get_or_init(|| Inbox::start(self.context.clone())).progress.clone()
     }
 }

@@ -5,11 +5,13 @@ pub(crate) mod outcomes;
 pub(crate) mod settings_fetch;
 
 use std::collections::HashMap;
-use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
+use std::sync::{Arc, OnceLock};
 
-use tokio::sync::{Mutex, Notify, RwLock, watch};
-use vireo_protocol::{AccountId, Cursor, MessageKey, SecretKey};
+use quick_cache::sync::Cache;
+use tokio::sync::{Mutex, Notify, RwLock, broadcast, watch};
+use tokio::time::Instant;
+use vireo_protocol::{AccountId, Cursor, Ephemeral, MessageKey, SecretKey, Signed};
 
 use self::outcomes::Outcomes;
 use crate::crypto::ratchets::Run;
@@ -46,6 +48,10 @@ pub(crate) struct Context {
     /// The causes for which key queries fail.
     pub outages: Outages,
     pub review: Review,
+    /// Set by the first stream of ephemeral messages.
+    pub ephemerals: OnceLock<broadcast::Sender<Signed<Ephemeral>>>,
+    /// When the device list of each recent recipient of an ephemeral message was fetched.
+    pub ephemeral_recipients: Cache<AccountId, Instant>,
     pub run: Arc<Run>,
     /// Shared with `session`.
     pub tag_keys: crate::session::TagKeyCache,

@@ -114,7 +114,7 @@ impl InboundAccounts {
 }
 
 /// Lists the identity secrets of `owner`, starting with the listed one.
-fn load_secrets(database: &Connection, owner: DeviceId) -> Result<Vec<IdentitySecret>> {
+pub(super) fn load_secrets(database: &Connection, owner: DeviceId) -> Result<Vec<IdentitySecret>> {
     let sql = "SELECT json_extract(pickle, '$.diffie_hellman_key', '$.other_secrets')
                FROM olm_accounts WHERE owner = ?";
     let text: String = database.prepare_cached(sql)?.query_row([owner.0], |row| row.get(0))?;

@@ -220,6 +220,25 @@ fn largest_message_to_the_most_devices_fits_an_envelope() {
 }
 
 #[test]
+fn largest_ephemeral_message_to_the_most_devices_is_valid() {
+    let alice = TestDevice::generate();
+    let devices = vec![alice.identity.to_device(); MAX_ACTIVE_DEVICES + MAX_REVOKED_DEVICES];
+    let (sender, content) = (alice.to_sender(), [0; crate::MAX_EPHEMERAL_BYTES]);
+    let message = super::ephemerals::seal_ephemeral(
+        &alice.database,
+        &sender,
+        sender.account,
+        &devices[..MAX_ACTIVE_DEVICES],
+        &content,
+    );
+    // The profile stores no list with repeated devices, so their bytes are added here.
+    assert!(
+        message.unwrap().ciphertext.len() + encode(&devices).len()
+            <= vireo_protocol::Ephemeral::MAX_CIPHERTEXT_BYTES
+    );
+}
+
+#[test]
 fn content_above_the_limit_is_unreadable_and_the_session_continues() {
     let (alice, bob) = (TestDevice::generate(), TestDevice::generate());
     let message = alice.seal_message(&bob, &"x".repeat(MAX_CONTENT_BYTES + 1));

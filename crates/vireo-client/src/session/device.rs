@@ -2,15 +2,15 @@
 
 use std::sync::Arc;
 
-use tokio::sync::{Notify, mpsc, oneshot, watch};
+use tokio::sync::{Notify, broadcast, mpsc, oneshot, watch};
 use tokio_util::task::AbortOnDropHandle;
 use vireo_protocol::call::{self, Call};
 use vireo_protocol::limits::MAX_CIPHERTEXT_BYTES;
 use vireo_protocol::{
-    AccountId, AccountInfo, AccountRequest, ApiError, CommittedRoute, Cursor, Envelope, ErrorCode,
-    KeyBundle, KeyQuery, MessageKey, MessageStatus, ReadTimeline, Receipt, RelayId, RouteRank,
-    SecretKey, SettingsPage, SettingsQuery, Signed, StandbyPolicy, Submit, TimelineEntry,
-    TimelinePage, Timestamp,
+    AccountId, AccountInfo, AccountRequest, ApiError, CommittedRoute, Cursor, Envelope, Ephemeral,
+    ErrorCode, KeyBundle, KeyQuery, MessageKey, MessageStatus, ReadTimeline, Receipt, RelayId,
+    RouteRank, SecretKey, SettingsPage, SettingsQuery, Signed, StandbyPolicy, Submit,
+    TimelineEntry, TimelinePage, Timestamp,
 };
 
 use super::driver::{Command, Driver};
@@ -314,6 +314,16 @@ impl DeviceSession {
             },
             result => result.map(|()| false),
         }
+    }
+
+    /// Has the home forward `message` to its recipient's subscribed devices, in one attempt.
+    pub async fn send_ephemeral(&self, message: Signed<Ephemeral>) -> Result<()> {
+        self.attempt_call(call::send_ephemeral(message)).await
+    }
+
+    /// Passes the unverified ephemeral messages that arrive during a subscription to `sender`.
+    pub fn forward_ephemerals(&self, sender: broadcast::Sender<Signed<Ephemeral>>) {
+        self.send_command(Command::ForwardEphemerals(sender));
     }
 
     /// Sends a request that is answered with `Done`, such as `SetDevices`.

@@ -43,6 +43,9 @@ pub(crate) struct Arguments {
     /// Wake no device of the recipient, and do not count as unread
     #[arg(long)]
     silent: bool,
+    /// Reach only the devices that are connected now, and store nothing (at most 4 KiB)
+    #[arg(long, conflicts_with_all = ["key", "lifetime", "silent", "wait"])]
+    ephemeral: bool,
     /// Wait until the message is delivered or expired, not only saved
     #[arg(long)]
     wait: bool,
@@ -59,6 +62,9 @@ pub(super) async fn send_messages(arguments: Arguments, invocation: &Invocation)
         (_, Some(path)) => stream::iter([read_file(path)]).boxed(),
         _ => read_stdin_lines(),
     };
+    if arguments.ephemeral {
+        return send_ephemerals(invocation, client, &recipients, contents).await;
+    }
     let (sender, mut receiver) = mpsc::channel(MAX_UNREPORTED_MESSAGES);
     // An input error is returned after the results of the messages before it.
     let enqueue = async {
@@ -78,6 +84,24 @@ pub(super) async fn send_messages(arguments: Arguments, invocation: &Invocation)
         outcome
     };
     tokio::try_join!(enqueue, report)?.0
+}
+
+async fn send_ephemerals(
+    invocation: &Invocation,
+    client: &Client,
+    recipients: &[AccountId],
+    mut contents: BoxStream<'static, Result<Bytes>>,
+) -> Result<()> {
+    while let Some(content) = contents.next().await.transpose()? {
+        for &recipient in recipients {
+            invocation
+                .wait_for("the home", client.send_ephemeral(recipient, content.clone()))
+                .await?;
+            let value = serde_json::json!({ "recipient": recipient, "status": "forwarded" });
+            invocation.output.print_result(&value, "forwarded")?;
+        }
+    }
+    Ok(())
 }
 
 async fn enqueue_contents(

@@ -8,7 +8,9 @@ use anyhow::Result;
 use base64::prelude::{BASE64_STANDARD, Engine};
 use bytes::Bytes;
 use serde_json::{Value, json};
-use vireo_client::{Client, Cursor, Entry, EntryKind, Error, MessageId, SentMessage, Timestamp};
+use vireo_client::{
+    Client, Cursor, Entry, EntryKind, EphemeralMessage, Error, MessageId, SentMessage, Timestamp,
+};
 
 use super::Invocation;
 use super::contact::Contacts;
@@ -22,6 +24,9 @@ pub(crate) struct Arguments {
     /// Keep printing entries as they arrive
     #[arg(long)]
     follow: bool,
+    /// Also print ephemeral messages, which have no position
+    #[arg(long, requires = "follow")]
+    ephemeral: bool,
     /// Print only the entries stored in the profile, without waiting for the home
     #[arg(long, conflicts_with = "follow")]
     offline: bool,
@@ -51,10 +56,18 @@ pub(super) async fn print_timeline(arguments: Arguments, invocation: &Invocation
     }
     let mut after = resolve_cursor(client, &arguments).await?;
     if arguments.follow {
-        let mut timeline = client.stream_timeline(after);
-        loop {
-            print_entries(invocation, client, &contacts, &timeline.next_entries().await?).await?;
-        }
+        let follow = async {
+            let mut timeline = client.stream_timeline(after);
+            loop {
+                print_entries(invocation, client, &contacts, &timeline.next_entries().await?)
+                    .await?;
+            }
+        };
+        return tokio::select! {
+            biased;
+            result = print_ephemerals(invocation, client, &contacts), if arguments.ephemeral => result,
+            result = follow => result,
+        };
     }
     while end.is_none() || after < end {
         let entries = client.read_history(after).await?;
@@ -63,6 +76,22 @@ pub(super) async fn print_timeline(arguments: Arguments, invocation: &Invocation
         print_entries(invocation, client, &contacts, &entries).await?;
     }
     Ok(())
+}
+
+async fn print_ephemerals(
+    invocation: &Invocation,
+    client: &Client,
+    contacts: &Contacts,
+) -> Result<()> {
+    let mut stream = client.stream_ephemerals();
+    loop {
+        let EphemeralMessage { sender, device, content, .. } = stream.next_message().await?;
+        let mut value = json!({ "kind": "ephemeral", "sender": sender, "device": device });
+        add_content_field(&mut value, &content);
+        let text =
+            format!("   ~  {}: {}", contacts.format_account(sender), describe_content(&content));
+        invocation.output.print_result(&value, text)?;
+    }
 }
 
 /// The current content of the messages in `Sent` entries, except the deleted ones.

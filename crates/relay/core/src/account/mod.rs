@@ -20,6 +20,7 @@ pub(crate) use self::cache::{AccountCache, CachedCopy};
 pub(crate) use self::devices::validate_devices;
 pub(crate) use self::prekeys::handle_key_query;
 pub(crate) use self::request::{RequestError, RequestResult, handle_request, separate_refusal};
+pub(crate) use self::settings::check_ephemeral;
 pub(crate) use self::settings::{validate_initial_settings, validate_push_subscription};
 pub(crate) use self::standby::validate_standby_routes;
 pub(crate) use self::trim::IndexScans;

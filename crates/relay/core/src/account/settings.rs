@@ -10,10 +10,32 @@ use vireo_protocol::{
 use vireo_state::{ReadError, ScanLimit};
 
 use super::cache::PushSubscriptions;
-use super::{AccountTransaction, RequestResult};
-use crate::Result;
+use super::request::serve_account;
+use super::{AccountTransaction, RequestResult, create_closed_error};
 use crate::store::{Header, StorageId, Table};
 use crate::transaction::Transaction;
+use crate::{RequestId, Result};
+
+/// Answers [`crate::Input::CheckEphemeral`].
+pub(crate) fn check_ephemeral(
+    transaction: &mut Transaction<'_>,
+    request_id: RequestId,
+    id: AccountId,
+    sender: AccountId,
+) -> Result {
+    serve_account(transaction, request_id, id, |account| {
+        if account.header.is_closed {
+            return Err(create_closed_error(id).into());
+        } else if sender != id && account.is_sender_blocked(sender)? {
+            return Err(ApiError::new(
+                ErrorCode::Unauthorized,
+                format!("{id} has blocked {sender}"),
+            )
+            .into());
+        }
+        Ok(AccountResponse::Done)
+    })
+}
 
 impl Transaction<'_> {
     /// Stores the header and the `settings` of a new copy, which has `devices`.

@@ -52,6 +52,7 @@ impl<C> InputQueue<C> {
             Input::Request { .. }
             | Input::Place { .. }
             | Input::MoveOrRecover { .. }
+            | Input::CheckEphemeral { .. }
             | Input::GetKeys { .. } => {
                 return self.requests.push_request(input, completion, now);
             }

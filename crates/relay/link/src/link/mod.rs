@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use vireo_core::{LinkState, TrafficClass};
 use vireo_protocol::{
-    ApiError, DeviceId, EncryptedTagKey, FlowOperation, KeyBundle, KeyQuery, LinkFrame,
+    ApiError, DeviceId, EncryptedTagKey, Ephemeral, FlowOperation, KeyBundle, KeyQuery, LinkFrame,
     OfferRefusal, PeerMessage, Receipt, RelayId, Signed,
 };
 
@@ -85,6 +85,8 @@ pub enum Incoming {
     OfferRefused(OfferRefusal),
     /// A receipt that the peer got from this relay earlier. It exposes a rollback.
     OwnReceipt(Signed<Receipt>),
+    /// A message for connected devices.
+    Ephemeral(Box<Signed<Ephemeral>>),
 }
 
 impl Link {
@@ -249,6 +251,7 @@ impl Link {
             LinkFrame::TagKeyResponse(id, key) => {
                 return Ok(Some(Incoming::TagKeyResponse(id, key)));
             }
+            LinkFrame::Ephemeral(message) => return Ok(Some(Incoming::Ephemeral(message))),
             LinkFrame::OfferRefused(cause) => return Ok(Some(Incoming::OfferRefused(cause))),
             LinkFrame::Receipt(_) if self.peer == self.local => {}
             LinkFrame::Receipt(receipt) if receipt.relay == self.peer => {

@@ -4,8 +4,8 @@ use std::sync::Arc;
 
 use futures_util::future::BoxFuture;
 use vireo_protocol::{
-    AccountId, AccountRequest, ApiError, DeviceId, EncryptedTagKey, InitialSettings, KeyBundle,
-    KeyQuery, MoveOrRecover, Placement, Receipt, RelayInfo, Signed, Timestamp,
+    AccountId, AccountRequest, ApiError, DeviceId, EncryptedTagKey, Ephemeral, InitialSettings,
+    KeyBundle, KeyQuery, MoveOrRecover, Placement, Receipt, RelayInfo, Signed, Timestamp,
 };
 
 use crate::api::{Invites, Reply, Sessions};
@@ -66,6 +66,9 @@ pub trait Backend: Send + Sync + 'static {
         device: DeviceId,
         recipient: Option<AccountId>,
     ) -> BoxFuture<'_, Result<EncryptedTagKey, ApiError>>;
+
+    /// Forwards an ephemeral message to its recipient's home.
+    fn send_ephemeral(&self, message: Signed<Ephemeral>) -> BoxFuture<'_, Result<(), ApiError>>;
 
     /// Returns the newest receipt, if the relay has one.
     fn get_receipt(&self) -> Option<Signed<Receipt>>;

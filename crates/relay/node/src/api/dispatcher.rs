@@ -57,6 +57,9 @@ impl Dispatcher {
         info: RelayInfo,
     ) -> Self {
         let nonce = Nonce(rand::random());
+        if client.protocol_version >= 4 {
+            session.accept_ephemerals();
+        }
         session.send_frame(&RelayFrame::Hello { info, nonce });
         let login = LoginState::Anonymous;
         Self { service, session, client, nonce, login, sent_receipt: None, upload_slot: None }
@@ -197,6 +200,16 @@ impl Dispatcher {
                 }
                 return Ok(());
             }
+            Request::SendEphemeral(ref message) => {
+                let caller = self.get_caller()?;
+                if (message.flow.sender, message.flow.device) != (caller.account, caller.device) {
+                    let detail = "the message's sender is not the logged-in device";
+                    return Err(ApiError::new(ErrorCode::Unauthorized, detail));
+                }
+                message.validate()?;
+                // Like a key query, it occupies a link without credit.
+                rate_limits.check_key_query(caller)?;
+            }
             Request::GetKeys(_) => rate_limits.check_key_query(self.get_caller()?)?,
             Request::GetTagKey { recipient, .. }
                 if recipient.is_some() || self.get_caller().is_ok() =>
@@ -285,6 +298,10 @@ async fn run_relay_request(service: &Service, request: Request) -> Result<Respon
         Request::SampleRelays => Response::Relays(service.sample_relays().await),
         Request::GetTagKey { device, recipient } => {
             Response::TagKey(service.backend.get_tag_key(device, recipient).await?)
+        }
+        Request::SendEphemeral(message) => {
+            service.backend.send_ephemeral(*message).await?;
+            Response::Account(AccountResponse::Done)
         }
         Request::GetTime => Response::Time(service.backend.get_info()?.time),
         Request::Login(_)

@@ -228,6 +228,22 @@ impl Session {
         queue.wake_connection();
     }
 
+    pub(crate) fn accept_ephemerals(&self) {
+        self.queue.lock().accepts_ephemerals = true;
+    }
+
+    /// Pushes the encoded `frame` to a subscribed device that keeps up.
+    pub(crate) fn push_ephemeral(&self, frame: &[u8]) {
+        self.update_queue(|queue| {
+            if queue.accepts_ephemerals
+                && queue.subscription.is_some()
+                && queue.output.len() < MAX_BYTES_BEFORE_EPHEMERAL
+            {
+                queue.append_message(OpCode::Data(Data::Binary), frame);
+            }
+        });
+    }
+
     /// Pushes a page. A partition calls this in order with [`Self::push_entry`], so the entry after
     /// the last page is pushed directly.
     pub(crate) fn push_page(&self, request: PageRequest, result: Result<TimelinePage, ApiError>) {
@@ -282,6 +298,8 @@ struct SendQueue {
     /// Whether a change has found no `waker`, since the last [`Session::poll_action`].
     has_changed: bool,
     waker: Option<Waker>,
+    /// Whether the device knows `RelayFrame::Ephemeral`.
+    accepts_ephemerals: bool,
 }
 
 struct Subscription {
@@ -388,6 +406,8 @@ impl SendQueue {
 const MAX_IN_FLIGHT_BYTES: usize = 2 * 1024 * 1024;
 /// Beyond this size of unsent frames, entries stay in storage until the device has caught up.
 const MAX_PUSHED_BYTES: usize = 256 * 1024;
+/// Bounds how long ephemeral messages can delay the entries behind them.
+const MAX_BYTES_BEFORE_EPHEMERAL: usize = 16 * 1024;
 /// Beyond this size of unsent frames, which only notifications can reach, the session is closed.
 const MAX_OUTPUT_BYTES: usize = 3 * MAX_IN_FLIGHT_BYTES;
 /// About 200 notifications, which then share a write of their own.

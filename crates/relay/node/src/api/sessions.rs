@@ -5,8 +5,8 @@ use std::sync::Arc;
 use dashmap::DashMap;
 use prometheus_client::registry::Registry;
 use vireo_protocol::{
-    AccountId, ApiError, DeviceId, ErrorCode, FlowId, MessageKey, MessageStatus, PushSubscription,
-    RelayFrame, TimelineEntry, encode,
+    AccountId, ApiError, DeviceId, Ephemeral, ErrorCode, FlowId, MessageKey, MessageStatus,
+    PushSubscription, RelayFrame, Signed, TimelineEntry, encode,
 };
 
 use crate::api::login::Caller;
@@ -32,6 +32,12 @@ impl Sessions {
             let frame = encode(&RelayFrame::Entry(entry));
             sessions.iter().for_each(|(_, session)| session.push_entry(cursor, &frame));
         }
+    }
+
+    pub(crate) fn push_ephemeral(&self, message: Signed<Ephemeral>) {
+        let recipient = message.flow.recipient;
+        let frame = encode(&RelayFrame::Ephemeral(Box::new(message)));
+        self.visit_sessions(recipient, None, |session| session.push_ephemeral(&frame));
     }
 
     /// Wakes the devices that do not receive the account's newest entry through a session.

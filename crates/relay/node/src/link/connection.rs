@@ -133,6 +133,10 @@ impl Connection {
                     self.acquire_permit(message.get_credit_bytes(), get_chunk_bytes(&message));
                 leader.send_input(Input::Peer { peer, message }, Completion::Permit(permit));
             }
+            Incoming::Ephemeral(message) => {
+                let permit = self.acquire_permit(0, OFFER_TASK_BYTES + message.ciphertext.len());
+                leader.deliver_ephemeral(*message, permit);
+            }
             Incoming::OfferRefused(cause) => self.peer.log_offer_refusal(cause),
             Incoming::KeyRequest(request_id, query) => {
                 let permit = self.acquire_permit(0, size_of_val(&query.claim_devices[..]));

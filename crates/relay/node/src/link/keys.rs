@@ -126,7 +126,7 @@ impl Leader {
     }
 
     /// Returns the cached route of `account`, or looks it up and caches it.
-    async fn resolve_route(&self, account: AccountId) -> Result<Route, ApiError> {
+    pub(super) async fn resolve_route(&self, account: AccountId) -> Result<Route, ApiError> {
         let relay = &self.relay;
         if let Some(route) = relay.routes.get_route(account) {
             return Ok(route);

@@ -5,6 +5,7 @@ mod channel;
 mod claim_delay;
 mod connection;
 mod dial;
+mod ephemerals;
 mod error;
 mod health;
 mod keys;

@@ -6,12 +6,12 @@ mod reconnection;
 use std::sync::Arc;
 use std::time::Duration;
 
-use tokio::sync::mpsc;
+use tokio::sync::{broadcast, mpsc};
 use tokio::time::Instant;
 use vireo_protocol::call::UnexpectedResponse;
 use vireo_protocol::{
-    AccountRequest, CommittedRoute, Cursor, ErrorCode, MessageKey, MessageStatus,
-    NOTIFICATION_REQUEST_ID, RelayFrame, Request, Response, Timestamp,
+    AccountRequest, CommittedRoute, Cursor, Ephemeral, ErrorCode, MessageKey, MessageStatus,
+    NOTIFICATION_REQUEST_ID, RelayFrame, Request, Response, Signed, Timestamp,
 };
 
 use self::reconnection::TransferOutcome;
@@ -36,6 +36,7 @@ pub(super) enum Command {
     /// Drops the reply if no acknowledgement waits.
     FlushAcknowledgement(Reply),
     DelayResolutions(bool),
+    ForwardEphemerals(broadcast::Sender<Signed<Ephemeral>>),
     UpdateRoute(Box<CommittedRoute>),
     RetryNow,
     #[cfg(feature = "load-driver")]
@@ -50,6 +51,7 @@ pub(super) struct Driver {
     calls: CallQueue,
     subscription: Option<Subscription>,
     resolutions: Option<mpsc::Sender<(MessageKey, MessageStatus)>>,
+    ephemerals: Option<broadcast::Sender<Signed<Ephemeral>>>,
     notifications: Notifications,
     /// When to read the home's clock again, which bounds the drift of a long connection.
     clock_refresh_at: Instant,
@@ -73,6 +75,7 @@ impl Driver {
             tagger: Tagger::new(tag_keys),
             calls: CallQueue::default(),
             subscription: None,
+            ephemerals: None,
             notifications: Notifications::new(resolutions.is_none()),
             resolutions,
             clock_refresh_at: Instant::now(),
@@ -103,6 +106,7 @@ impl Driver {
                 }
             }
             Command::DelayResolutions(is_delayed) => self.notifications.is_delayed = is_delayed,
+            Command::ForwardEphemerals(sender) => self.ephemerals = Some(sender),
             Command::UpdateRoute(route) => {
                 self.is_reset_requested |= self.connector.update_route(&route)
             }
@@ -176,6 +180,11 @@ impl Driver {
             RelayFrame::Resolved { key, status } => {
                 if let Some(resolutions) = &self.resolutions {
                     let _ = resolutions.try_send((key, status));
+                }
+            }
+            RelayFrame::Ephemeral(message) => {
+                if let Some(ephemerals) = &self.ephemerals {
+                    let _ = ephemerals.send(*message);
                 }
             }
             RelayFrame::Receipt(receipt) => {

@@ -1,0 +1,150 @@
+//! The calls for ephemeral messages, such as typing indicators. No profile and no relay stores them.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use quick_cache::unsync::Cache;
+use tokio::sync::broadcast::{self, error::RecvError};
+use tokio::time::{Instant, timeout};
+use vireo_protocol::limits::MAX_CLOCK_SKEW;
+use vireo_protocol::{AccountId, ApiError, Device, DeviceId, Digest, Ephemeral, ErrorCode, Signed};
+
+use crate::crypto::ephemerals::{open_ephemeral, seal_ephemeral};
+use crate::key_fetch::fetch_device_list;
+use crate::profile::device_lists::{load_active_devices, store_device_list};
+use crate::{Client, Error, Result};
+
+/// Maximum length of an ephemeral message.
+pub const MAX_EPHEMERAL_BYTES: usize = 4096;
+
+/// A decrypted ephemeral message.
+#[derive(Clone, Debug, PartialEq, Eq)]
+#[non_exhaustive]
+pub struct EphemeralMessage {
+    /// The sending account, verified.
+    pub sender: AccountId,
+    /// The sending device, verified.
+    pub device: DeviceId,
+    /// The plaintext.
+    pub content: Bytes,
+}
+
+/// The ephemeral messages that arrive while this exists. A slow reader loses the oldest beyond 256.
+pub struct EphemeralStream {
+    client: Client,
+    messages: broadcast::Receiver<Signed<Ephemeral>>,
+    /// The digests of recent messages, which a relay could repeat.
+    shown: Cache<Digest, ()>,
+}
+
+impl EphemeralStream {
+    /// Waits for the next message. Fails if the device is revoked. Cancelling the call can lose a message.
+    pub async fn next_message(&mut self) -> Result<EphemeralMessage> {
+        let context = &self.client.context;
+        loop {
+            let message = tokio::select! {
+                result = self.messages.recv() => match result {
+                    Ok(message) => message,
+                    Err(RecvError::Lagged(_)) => continue,
+                    Err(RecvError::Closed) => return Err(Error::Closed),
+                },
+                error = context.session.wait_for_login_refusal() => return Err(error),
+            };
+            let (flow, digest) = (message.flow, Digest::compute(&[&message.ciphertext]));
+            let now = context.session.wait_for_relay_time().await?;
+            if !(now - MAX_AGE..=now + MAX_CLOCK_SKEW).contains(&message.sent_at)
+                || self.shown.contains_key(&digest)
+            {
+                continue;
+            }
+            let own = context.to_recipient();
+            let content =
+                context.profile.read(move |database| open_ephemeral(database, own, &message));
+            if let Some(content) =
+                content.await?.filter(|content| content.len() <= MAX_EPHEMERAL_BYTES)
+            {
+                self.shown.insert(digest, ());
+                return Ok(EphemeralMessage { sender: flow.sender, device: flow.device, content });
+            }
+        }
+    }
+}
+
+impl Client {
+    /// Sends `content` to those devices of `recipient` that are connected and read their timeline now.
+    ///
+    /// It makes one attempt, which fails after 5 s. Success means that the home has forwarded the
+    /// message, which may still be lost or overtaken.
+    pub async fn send_ephemeral(
+        &self,
+        recipient: AccountId,
+        content: impl Into<Bytes>,
+    ) -> Result<()> {
+        let (context, content) = (&self.context, content.into());
+        ApiError::check_limit("ephemeral message length", content.len(), MAX_EPHEMERAL_BYTES)?;
+        let send = async {
+            context.session.wait_for_login().await?;
+            let devices = self.fetch_recent_devices(recipient).await?;
+            let sender = context
+                .get_sender()
+                .ok_or_else(|| Error::Unreachable("the connection was lost".to_owned()))?;
+            let seal = move |database: &_| {
+                seal_ephemeral(database, &sender, recipient, &devices, &content)
+            };
+            context.session.send_ephemeral(context.profile.read(seal).await?).await
+        };
+        let duration = context.federation.add_round_trips(SEND_TIMEOUT, 2);
+        match timeout(duration, send).await {
+            Ok(Err(Error::Refused(error))) if error.code == ErrorCode::InvalidRequest => {
+                let detail =
+                    format!("the home may be too old for ephemeral messages: {}", error.detail);
+                Err(ApiError::new(error.code, detail).into())
+            }
+            Ok(result) => result,
+            Err(_) => {
+                Err(Error::Unreachable(format!("the home did not answer within {duration:?}")))
+            }
+        }
+    }
+
+    /// Streams the ephemeral messages from now on. Like [`Self::stream_timeline`], it starts storing entries.
+    pub fn stream_ephemerals(&self) -> EphemeralStream {
+        let sender = self.context.ephemerals.get_or_init(|| {
+            let sender = broadcast::Sender::new(MAX_QUEUED_MESSAGES);
+            self.context.session.forward_ephemerals(sender.clone());
+            sender
+        });
+        let messages = sender.subscribe();
+        self.start_inbox();
+        EphemeralStream { client: self.clone(), messages, shown: Cache::new(MAX_SHOWN_DIGESTS) }
+    }
+
+    /// The fetch also corrects the home's route to `account`, which an ephemeral message does not.
+    async fn fetch_recent_devices(&self, account: AccountId) -> Result<Vec<Device>> {
+        let context = &self.context;
+        if context
+            .ephemeral_recipients
+            .get(&account)
+            .is_none_or(|time| time.elapsed() > DEVICE_LIST_LIFETIME)
+        {
+            let Some(list) = fetch_device_list(context, account).await?.devices else {
+                let detail = format!("{account} is not registered, or is closed");
+                return Err(ApiError::new(ErrorCode::AccountNotFound, detail).into());
+            };
+            context.profile.write(move |database| store_device_list(database, &list)).await?;
+            context.ephemeral_recipients.insert(account, Instant::now());
+        }
+        Ok(context
+            .profile
+            .read(move |database| load_active_devices(database, account))
+            .await?
+            .unwrap_or_default())
+    }
+}
+
+const SEND_TIMEOUT: Duration = Duration::from_secs(5);
+const DEVICE_LIST_LIFETIME: Duration = Duration::from_secs(60);
+/// The two homes' clocks may differ by `MAX_CLOCK_SKEW`.
+const MAX_AGE: Duration = MAX_CLOCK_SKEW.saturating_add(Duration::from_secs(30));
+const MAX_QUEUED_MESSAGES: usize = 256;
+const MAX_SHOWN_DIGESTS: usize = 4096;

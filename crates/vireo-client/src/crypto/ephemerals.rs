@@ -1,0 +1,164 @@
+//! Encrypts ephemeral messages for the identity keys of their recipient's devices.
+//!
+//! They use no ratchet: each would cost both sides an fsync, and could overtake more unread messages than a
+//! ratchet keeps skipped keys.
+
+use bytes::Bytes;
+use rusqlite::Connection;
+use serde::{Deserialize, Serialize};
+use vireo_protocol::{
+    AccountId, Blob, Device, DeviceList, Digest, EncryptionKey, Ephemeral, FlowId, Signed, Verify,
+    decode, encode,
+};
+use vodozemac::{Curve25519PublicKey, Curve25519SecretKey};
+
+use super::cipher::{decrypt_once, encrypt_once};
+use super::identity_keys::load_secrets;
+use super::sealer::Sender;
+use crate::Result;
+use crate::payload::{DevicePrefix, get_device_prefix};
+use crate::peer::Recipient;
+use crate::profile::device_lists::{load_own_device_list, load_revocations};
+
+#[derive(Serialize, Deserialize)]
+struct EphemeralPayload {
+    sender_devices: Signed<DeviceList>,
+    /// The public half of a key that is used for this message alone.
+    public_key: EncryptionKey,
+    wrapped_keys: Vec<(DevicePrefix, Blob)>,
+    ciphertext: Blob,
+}
+
+pub(crate) fn seal_ephemeral(
+    database: &Connection,
+    sender: &Sender,
+    recipient: AccountId,
+    devices: &[Device],
+    content: &[u8],
+) -> Result<Signed<Ephemeral>> {
+    let flow = FlowId { sender: sender.account, device: sender.device_key.to_id(), recipient };
+    let (secret, content_key) = (Curve25519SecretKey::new(), rand::random::<[u8; 32]>());
+    let public_key = EncryptionKey(Curve25519PublicKey::from(&secret).to_bytes());
+    let wrap_key = |device: &Device| {
+        let key = derive_wrapping_key(&secret, device.encryption_key, public_key)?;
+        Some((get_device_prefix(device.id), encrypt_once(&key, &[], &content_key).into()))
+    };
+    let payload = EphemeralPayload {
+        sender_devices: load_own_device_list(database, sender.account)?,
+        public_key,
+        wrapped_keys: devices.iter().filter_map(wrap_key).collect(),
+        ciphertext: encrypt_once(&content_key, &encode(&(flow, sender.now)), content).into(),
+    };
+    let message = Ephemeral { flow, sent_at: sender.now, ciphertext: encode(&payload).into() };
+    Ok(sender.device_key.sign(sender.federation, message))
+}
+
+/// Returns `None` for a message that is forged, from a revoked device, or not encrypted for this one.
+pub(crate) fn open_ephemeral(
+    database: &Connection,
+    own: Recipient,
+    message: &Signed<Ephemeral>,
+) -> Result<Option<Bytes>> {
+    let FlowId { sender, device, recipient } = message.flow;
+    let Ok(payload) = decode::<EphemeralPayload>(&message.ciphertext) else { return Ok(None) };
+    let list = &payload.sender_devices;
+    let is_authentic = recipient == own.account
+        && list.account == sender
+        && list.is_active(device)
+        && !load_revocations(database, sender)?.contains(&device)
+        && message.verify(own.federation).is_ok()
+        && list.verify(own.federation).is_ok();
+    let mut wrapped_keys = payload.wrapped_keys.iter();
+    let wrapped = wrapped_keys.find(|(prefix, _)| *prefix == get_device_prefix(own.device));
+    let Some((_, wrapped)) = wrapped.filter(|_| is_authentic) else { return Ok(None) };
+    let decrypt_content = |secret: [u8; 32]| {
+        let key = derive_wrapping_key(
+            &Curve25519SecretKey::from_slice(&secret),
+            payload.public_key,
+            payload.public_key,
+        )?;
+        let content_key = decrypt_once(&key, &[], wrapped)?.try_into().ok()?;
+        decrypt_once(&content_key, &encode(&(message.flow, message.sent_at)), &payload.ciphertext)
+    };
+    Ok(load_secrets(database, own.device)?.into_iter().find_map(decrypt_content).map(Bytes::from))
+}
+
+/// Returns `None` for a `peer_key` of small order. Two devices with one identity key get the same key, under
+/// which they also get the same plaintext.
+fn derive_wrapping_key(
+    secret: &Curve25519SecretKey,
+    peer_key: EncryptionKey,
+    message_key: EncryptionKey,
+) -> Option<[u8; 32]> {
+    let shared = secret.diffie_hellman(&peer_key.0.into())?;
+    Some(Digest::compute(&[b"vireo/ephemeral-key/1", shared.as_bytes(), &message_key.0]).0)
+}
+
+#[cfg(test)]
+mod tests {
+    use vireo_protocol::Timestamp;
+
+    use super::*;
+    use crate::profile::device_lists::store_device_list;
+    use crate::test_device::{FEDERATION, TestDevice};
+
+    #[test]
+    fn only_an_unchanged_message_of_an_unrevoked_device_is_shown_and_only_to_its_addressee() {
+        let [alice, bob, mallory] = [(); 3].map(|()| TestDevice::generate());
+        let devices = [bob.identity.to_device()];
+        let message = seal_ephemeral(
+            &alice.database,
+            &alice.to_sender(),
+            bob.identity.account,
+            &devices,
+            b"typing",
+        )
+        .unwrap();
+        let open = |device: &TestDevice, message: &_| {
+            open_ephemeral(&device.database, device.to_recipient(), message).unwrap()
+        };
+        assert_eq!(open(&bob, &message), Some("typing".into()));
+        assert_eq!(open(&TestDevice::new_unlisted(bob.account_key.clone()), &message), None);
+
+        let bytes = encode(&message);
+        for index in 0..bytes.len() {
+            let mut changed = bytes.clone();
+            changed[index] ^= 1;
+            assert!(
+                decode(&changed).map_or(true, |changed| open(&bob, &changed).is_none()),
+                "byte {index}"
+            );
+        }
+        // Another account signs the ciphertext as its own, and its own content in the author's name.
+        let mut payload: EphemeralPayload = decode(&message.ciphertext).unwrap();
+        payload.sender_devices =
+            load_own_device_list(&mallory.database, mallory.identity.account).unwrap();
+        let flow = FlowId {
+            sender: mallory.identity.account,
+            device: mallory.identity.to_device().id,
+            ..message.flow
+        };
+        let claimed =
+            Ephemeral { flow, sent_at: message.sent_at, ciphertext: encode(&payload).into() };
+        assert_eq!(open(&bob, &mallory.identity.to_device_key().sign(FEDERATION, claimed)), None);
+        store_device_list(
+            &mallory.database,
+            &load_own_device_list(&alice.database, alice.identity.account).unwrap(),
+        )
+        .unwrap();
+        let impostor =
+            Sender { account: alice.identity.account, now: Timestamp(1), ..mallory.to_sender() };
+        let forged =
+            seal_ephemeral(&mallory.database, &impostor, bob.identity.account, &devices, b"forged")
+                .unwrap();
+        assert_eq!(open(&bob, &forged), None);
+
+        let devices = vec![
+            Device { revoked: true, ..alice.identity.to_device() },
+            mallory.identity.to_device(),
+        ];
+        let list = DeviceList { account: alice.identity.account, version: 2, devices };
+        store_device_list(&bob.database, &alice.account_key.sign(FEDERATION, list)).unwrap();
+        assert_eq!(open(&bob, &message), None);
+    }
+}
