@@ -4,8 +4,9 @@ use std::time::Duration;
 
 use vireo_faults::Fault;
 use vireo_protocol::{
-    Chunk, CommittedRoute, Envelope, ErrorCode, FlowOperation, FlowReply, MessageKey, PeerMessage,
-    Pull, PullReply, PullResult, Release, Route, Timestamp, Verdict,
+    Chunk, CommittedRoute, DeliverExtension, Envelope, ErrorCode, Extensions, FlowOperation,
+    FlowReply, MessageKey, PeerMessage, Pull, PullReply, PullResult, Release, Route, Timestamp,
+    Verdict,
 };
 
 use crate::support::{
@@ -43,6 +44,13 @@ async fn peer_that_is_not_the_senders_home_is_refused() {
             assert_eq!(peer.request_verdict(sender_route, operation).await, Verdict::Refused);
         }
     }
+    let extensions = Extensions(vec![DeliverExtension::UnsignedRoute]);
+    let unsigned = FlowOperation::Deliver { envelope, previous_key: None, extensions };
+    for sender_route in [uncommitted_route, modified_route] {
+        let verdict = peer.request_verdict(sender_route, unsigned.clone()).await;
+        assert_eq!(verdict, Verdict::RouteUnknown);
+    }
+    assert_eq!(peer.request_verdict(alice.route(), unsigned).await, Verdict::Refused);
     alice.deliver_text(bob.id, "accepted").await;
     assert_eq!(bob.read_texts().await, ["accepted"]);
 }

@@ -62,6 +62,10 @@ pub struct SharedState {
 }
 
 impl SharedState {
+    pub fn get_cached_route(&self, account: AccountId) -> Option<Route> {
+        self.routes.get(&account).copied()
+    }
+
     pub fn clear_route_cache(&mut self) {
         self.routes.clear();
         self.confirmed_ranks.clear();

@@ -5,6 +5,7 @@ use std::time::Duration;
 use futures_util::{SinkExt, StreamExt};
 use tokio_util::codec::Framed;
 use vireo_faults::{ActiveFault, Fault};
+use vireo_link::FrameCompactor;
 use vireo_protocol::{
     CommittedRoute, FlowOperation, FlowRequest, LinkFrame, PEER_PROTOCOL, PROTOCOL_VERSION,
     PeerMessage, Verdict,
@@ -19,6 +20,7 @@ const UNLIMITED_CREDIT: LinkFrame = LinkFrame::Credit { completed_bytes: 0, wind
 /// One link to a running relay.
 pub struct RawPeer {
     link: Framed<ClientStream, FrameCodec<LinkFrame>>,
+    compactor: FrameCompactor,
     _outage: ActiveFault,
 }
 
@@ -47,7 +49,8 @@ impl RawPeer {
         link.send(LinkFrame::Hello { protocol_versions: vec![PROTOCOL_VERSION] }).await.unwrap();
         assert!(matches!(apply_timeout(link.next()).await, Some(Ok(LinkFrame::Hello { .. }))));
         link.send(UNLIMITED_CREDIT).await.unwrap();
-        Self { link, _outage }
+        let compactor = FrameCompactor::new(federation.get_relay(own_index).id, peer.id);
+        Self { link, compactor, _outage }
     }
 
     /// Sends a flow request and waits for its verdict.
@@ -73,14 +76,15 @@ impl RawPeer {
 
     /// Sends one message.
     pub async fn send_message(&mut self, message: PeerMessage) {
-        self.link.send(LinkFrame::Message(message)).await.unwrap();
+        self.link.send(self.compactor.compact_frame(LinkFrame::Message(message))).await.unwrap();
     }
 
     /// Waits for the next message, answering pings meanwhile.
     pub async fn read_message(&mut self) -> PeerMessage {
         apply_timeout(async {
             loop {
-                match self.link.next().await.expect("the relay closed the link").unwrap() {
+                let frame = self.link.next().await.expect("the relay closed the link").unwrap();
+                match self.compactor.expand_frame(frame).unwrap() {
                     LinkFrame::Message(message) => return message,
                     LinkFrame::Ping => self.link.send(LinkFrame::Pong).await.unwrap(),
                     _ => {}

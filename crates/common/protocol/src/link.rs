@@ -3,8 +3,8 @@
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    ApiError, DeviceId, EncryptedTagKey, Ephemeral, FlowOperation, KeyBundle, KeyQuery,
-    PeerMessage, Receipt, Signed,
+    ApiError, DeliverExtension, DeviceId, EncryptedTagKey, Envelope, Ephemeral, Extensions,
+    FlowOperation, Hop, KeyBundle, KeyQuery, MessageKey, PeerMessage, Receipt, Signature, Signed,
 };
 
 /// The ALPN name of peer links. It has no version, so that relays of any two versions exchange
@@ -54,6 +54,45 @@ pub enum LinkFrame {
     TagKeyResponse(u64, Option<EncryptedTagKey>),
     /// For the subscribed devices of an account whose home is the other side. Needs protocol version 4.
     Ephemeral(Box<Signed<Ephemeral>>),
+    /// A `Deliver` with an unsigned route, without the fields that the link implies. This and the
+    /// next two need protocol version 4.
+    CompactDeliver(CompactDeliver),
+    /// The `Delivered` verdict of a `CompactDeliver` of this connection.
+    CompactDelivered {
+        /// That of the request.
+        reference: u64,
+        /// See [`crate::FlowReply::is_recipient_offline`].
+        is_recipient_offline: bool,
+    },
+    /// A receipt with the relay and the boot id of the side's previous one on this connection.
+    CompactReceipt {
+        /// That of the receipt.
+        durable_index: u64,
+        /// That of the receipt.
+        signature: Signature,
+    },
+}
+
+/// A [`crate::FlowRequest`] whose route has the envelope's sender as its account, and the sending
+/// side as its home.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct CompactDeliver {
+    /// Identifies the request in a `CompactDelivered`; none if its answer must be a `Message`.
+    pub reference: Option<u64>,
+    /// The `version`, `incarnation`, `standby` and `hop` of the sender's route.
+    pub route: (u64, u64, bool, Option<Hop>),
+    /// That of the request.
+    pub incarnation: u64,
+    /// That of the request.
+    pub attempt: u32,
+    /// That of the request.
+    pub backlog: bool,
+    /// That of the operation.
+    pub envelope: Envelope,
+    /// That of the operation.
+    pub previous_key: Option<MessageKey>,
+    /// Those of the operation, except `UnsignedRoute`.
+    pub extensions: Extensions<DeliverExtension>,
 }
 
 impl LinkFrame {

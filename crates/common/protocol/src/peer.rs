@@ -71,7 +71,9 @@ impl Verify for PeerMessage {
     fn add_checks(&self, checks: &mut SignatureChecks<'_>) {
         match self {
             Self::FlowRequest(request) => {
-                checks.add_route_evidence(&request.sender_route);
+                if !request.is_route_unsigned() {
+                    checks.add_route_evidence(&request.sender_route);
+                }
                 if let FlowOperation::Deliver { envelope, extensions, .. } = &request.operation {
                     checks.add_tagged_envelope(envelope, extensions.get_tag());
                 }
@@ -115,6 +117,12 @@ impl FlowRequest {
             FlowOperation::Deliver { envelope, .. } => envelope.message.flow,
             FlowOperation::Cancel { flow, .. } | FlowOperation::ConfirmRetire { flow, .. } => *flow,
         }
+    }
+
+    /// Returns whether `sender_route` is only a claim, whose signatures are arbitrary.
+    pub fn is_route_unsigned(&self) -> bool {
+        matches!(&self.operation, FlowOperation::Deliver { extensions, .. }
+            if extensions.contains(&DeliverExtension::UnsignedRoute))
     }
 
     /// Returns the message key of the operation.
@@ -166,12 +174,18 @@ impl FlowOperation {
 pub enum DeliverExtension {
     /// The envelope's tag for the recipient's home, as its device has submitted it.
     Tag(Tag),
+    /// The link may omit the signatures of `sender_route`. The recipient's home compares that route
+    /// with one from its cache or the directory, and otherwise answers `RouteUnknown`.
+    UnsignedRoute,
 }
 
 impl Extensions<DeliverExtension> {
     /// Returns the envelope's tag.
     pub fn get_tag(&self) -> Option<Tag> {
-        self.first().map(|&DeliverExtension::Tag(tag)| tag)
+        self.iter().find_map(|extension| match *extension {
+            DeliverExtension::Tag(tag) => Some(tag),
+            _ => None,
+        })
     }
 }
 
@@ -231,6 +245,8 @@ pub enum Verdict {
     Moved(Box<CommittedRoute>),
     /// The request is invalid, or the requesting relay is not the sender's newest known home.
     Refused,
+    /// The request must be repeated with the signatures of its route. Needs protocol version 4.
+    RouteUnknown,
 }
 
 /// A request for one chunk of an account's data.

@@ -178,7 +178,21 @@ fn add_link_frames(vectors: &mut Vectors, records: &Records) {
         LinkFrame::AlreadyConnected,
         LinkFrame::OfferRefused(OfferRefusal::PeerPortUnreachable),
     ];
-    frames.iter().for_each(|frame| vectors.add_value("LinkFrame", frame));
+    let compact_frames = [
+        LinkFrame::CompactDeliver(CompactDeliver {
+            reference: Some(300),
+            route: (2, 1, true, Some(Hop { count: 3, any_relay: true })),
+            incarnation: 4,
+            attempt: 5,
+            backlog: false,
+            envelope: records.envelope.clone(),
+            previous_key: None,
+            extensions: Extensions::default(),
+        }),
+        LinkFrame::CompactDelivered { reference: 300, is_recipient_offline: true },
+        LinkFrame::CompactReceipt { durable_index: 9, signature: records.envelope.signature },
+    ];
+    frames.iter().chain(&compact_frames).for_each(|frame| vectors.add_value("LinkFrame", frame));
 }
 
 fn add_ephemeral_frames(vectors: &mut Vectors, flow: FlowId) {

@@ -65,6 +65,8 @@ pub enum Mutant {
     HopOutranksOwnRoute,
     /// A flow request of a sender whose route is not confirmed is decided without a lookup.
     TrustUnconfirmedSender,
+    /// A route without signatures counts as committed.
+    TrustUnsignedRoute,
     /// Outputs are released before their batch is durable. The simulated runtime applies this one.
     ReplyBeforeSync,
     /// A barrier bypasses the parked inputs. The simulated runtime applies this one too.
@@ -74,9 +76,10 @@ pub enum Mutant {
 impl Mutant {
     /// Every mutant.
     pub const ALL: &'static [Self] = Self::VARIANTS;
-    /// The mutants that only the model exposes, because they need a home that skips a message or a
-    /// device that tags an invalid signature.
-    pub const NEEDING_MODEL: [Self; 7] = [
+    /// The mutants that only the model exposes, because they need a relay that skips a message or
+    /// invents a route, or a device that tags an invalid signature.
+    pub const NEEDING_MODEL: [Self; 8] = [
+        Self::TrustUnsignedRoute,
         Self::NoSkippedKeyCheck,
         Self::CumulativeDelivered,
         Self::CumulativeCancelled,

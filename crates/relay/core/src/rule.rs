@@ -44,6 +44,8 @@ pub enum Rule {
     SenderAssumed,
     /// A flow request was answered with `retry_later`, because its sender could not be looked up.
     SenderDeferred,
+    /// A flow request without the signatures of its route was answered `RouteUnknown`.
+    SenderRouteUnknown,
     /// A flow request named another incarnation of the recipient.
     IncarnationMismatch,
     /// A delivery repeated an appended message.

@@ -5,6 +5,7 @@ use std::time::Duration;
 use vireo_protocol::Receipt;
 use vireo_reliability::ProgressReporter;
 
+use crate::FrameCompactor;
 use crate::credit::{ReceiveCredit, SendCredit};
 use crate::liveness::Liveness;
 
@@ -23,6 +24,8 @@ pub(crate) struct Connection {
     pub liveness: Liveness,
     /// The last of this relay's own receipts that it has sent.
     pub sent_receipt: Option<Receipt>,
+    /// None while the connection has protocol version 3.
+    pub compactor: Option<FrameCompactor>,
     progress_reporter: ProgressReporter<Duration>,
 }
 
@@ -42,6 +45,7 @@ impl Connection {
             receive_credit: ReceiveCredit::new(window_bytes),
             liveness: Liveness::new(now, round_trip),
             sent_receipt: None,
+            compactor: None,
             progress_reporter: ProgressReporter::default(),
         }
     }

@@ -15,6 +15,8 @@ pub enum PeerViolation {
     NoCommonVersion { peer_versions: Vec<u32> },
     #[error("a handshake frame follows the handshake")]
     RepeatedHandshake,
+    #[error("a frame of protocol version 4 is on a connection of version 3")]
+    FrameOfLaterVersion,
     #[error("a Pong frame answers no Ping")]
     UnsolicitedPong,
 }

@@ -4,6 +4,7 @@
 //! same [`Link`]. Times are durations since any fixed instant of a monotonic clock.
 
 mod budget;
+mod compaction;
 mod connection;
 mod credit;
 mod error;
@@ -14,6 +15,7 @@ mod send_queue;
 mod shares;
 
 pub use budget::{compute_windows, get_min_window_bytes};
+pub use compaction::FrameCompactor;
 pub use connection::ConnectionId;
 pub use error::PeerViolation;
 pub use handshake::{DialPurpose, create_hello, parse_hello};

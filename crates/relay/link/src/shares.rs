@@ -116,7 +116,9 @@ mod tests {
     fn count_deliveries(users: [(usize, TrafficClass); 3]) -> [u32; 3] {
         let (now, message_bytes, mut counts) = (Duration::ZERO, 100_000, [0; 3]);
         let mut link = Link::new(now, RelayId([1; 32]), RelayId([2; 32]), 0);
-        let id = link.handle_connection(now, Origin::Dialed, now).unwrap();
+        let id = link
+            .handle_connection(now, Origin::Dialed, now, vireo_protocol::PROTOCOL_VERSION)
+            .unwrap();
         let credit = LinkFrame::Credit { completed_bytes: 0, window_bytes: 10 * message_bytes };
         link.handle_frame(now, id, credit).unwrap();
         for _ in 0..1000 {

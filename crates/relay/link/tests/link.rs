@@ -55,7 +55,7 @@ impl Pair {
         let sides = [(0, Origin::Dialed), (1, Origin::Accepted)].map(|(index, origin)| {
             let mut link = create_link(index);
             link.set_replicated(true);
-            let id = link.handle_connection(now, origin, round_trip).unwrap();
+            let id = link.handle_connection(now, origin, round_trip, PROTOCOL_VERSION).unwrap();
             let (sent_packets, events, incoming) = Default::default();
             Side { link, id, sent_packets, busy_until: now, events, incoming }
         });
@@ -194,7 +194,10 @@ fn simultaneous_dials_keep_the_connection_of_the_lower_id() {
         for (seconds, origin, expected) in
             [(0, other, true), (0, preferred, true), (0, other, false), (2, other, true)]
         {
-            assert_eq!(link.handle_connection(seconds * SECOND, origin, STEP).is_some(), expected);
+            assert_eq!(
+                link.handle_connection(seconds * SECOND, origin, STEP, PROTOCOL_VERSION).is_some(),
+                expected
+            );
         }
     }
 }
@@ -221,7 +224,8 @@ fn lost_connection_is_dialed_only_to_present_the_receipt_of_a_recent_message() {
     let receipt = LinkFrame::Receipt(Signed { record, signature: Signature([0; 64]) });
     for (closed_at, is_dial_expected) in [(SECOND, true), (400 * SECOND, false)] {
         let mut link = create_link(0);
-        let id = link.handle_connection(Duration::ZERO, Origin::Dialed, STEP).unwrap();
+        let id =
+            link.handle_connection(Duration::ZERO, Origin::Dialed, STEP, PROTOCOL_VERSION).unwrap();
         for frame in [receipt.clone(), LinkFrame::Pong, create_chunk(1)] {
             link.handle_frame(STEP, id, frame).unwrap();
         }
@@ -229,7 +233,7 @@ fn lost_connection_is_dialed_only_to_present_the_receipt_of_a_recent_message() {
         link.handle_close(id);
         assert_eq!(link.poll_timeout().is_some(), is_dial_expected);
 
-        let id = link.handle_connection(closed_at, Origin::Dialed, STEP).unwrap();
+        let id = link.handle_connection(closed_at, Origin::Dialed, STEP, PROTOCOL_VERSION).unwrap();
         assert!(link.poll_transmit(id, || None).contains(&receipt));
         link.handle_frame(closed_at + STEP, id, LinkFrame::Pong).unwrap();
         link.handle_close(id);
@@ -241,7 +245,8 @@ fn lost_connection_is_dialed_only_to_present_the_receipt_of_a_recent_message() {
 fn cancelled_presentation_ends_the_dials_and_their_failure() {
     let record = Receipt { relay: RelayId([1; 32]), boot_id: 1, durable_index: 1 };
     let mut link = create_link(0);
-    let id = link.handle_connection(Duration::ZERO, Origin::Dialed, STEP).unwrap();
+    let id =
+        link.handle_connection(Duration::ZERO, Origin::Dialed, STEP, PROTOCOL_VERSION).unwrap();
     for frame in
         [LinkFrame::Receipt(Signed { record, signature: Signature([0; 64]) }), create_chunk(1)]
     {
@@ -262,7 +267,8 @@ fn receipt_is_presented_on_each_connection_until_the_peer_has_checked_it() {
         LinkFrame::Receipt(Signed { record, signature: Signature([0; 64]) })
     });
     let mut link = create_link(0);
-    let id = link.handle_connection(Duration::ZERO, Origin::Dialed, STEP).unwrap();
+    let id =
+        link.handle_connection(Duration::ZERO, Origin::Dialed, STEP, PROTOCOL_VERSION).unwrap();
     for frame in [lost_receipt.clone(), LinkFrame::Pong, create_chunk(1)] {
         link.handle_frame(STEP, id, frame).unwrap();
     }
@@ -270,7 +276,7 @@ fn receipt_is_presented_on_each_connection_until_the_peer_has_checked_it() {
 
     // The rolled-back peer sends its own receipt, and the connection breaks before it reads.
     for now in [SECOND, 2 * SECOND, 400 * SECOND, 401 * SECOND] {
-        let id = link.handle_connection(now, Origin::Dialed, STEP).unwrap();
+        let id = link.handle_connection(now, Origin::Dialed, STEP, PROTOCOL_VERSION).unwrap();
         assert!(link.poll_transmit(id, || None).contains(&lost_receipt), "at {now:?}");
         link.handle_frame(now, id, new_receipt.clone()).unwrap();
         link.handle_timeout(now);
@@ -347,7 +353,8 @@ fn pull_that_is_repeated_during_a_dial_is_sent_once() {
         LinkFrame::Message(PeerMessage::Pull(Pull { route, transfer_id: 0, chunk_index: 0 }));
     let mut link = create_link(0);
     (0..3).for_each(|seconds| link.send_frame(seconds * SECOND, pull.clone()));
-    let id = link.handle_connection(6 * SECOND, Origin::Dialed, 2 * SECOND).unwrap();
+    let id =
+        link.handle_connection(6 * SECOND, Origin::Dialed, 2 * SECOND, PROTOCOL_VERSION).unwrap();
     let frames = link.poll_transmit(id, || None);
     assert_eq!(frames.iter().filter(|frame| **frame == pull).count(), 1);
 }

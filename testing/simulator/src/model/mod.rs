@@ -37,6 +37,9 @@ pub struct Bounds {
     /// Deliveries from which a dishonest home removes `previous_key`, and so skips a message.
     #[arg(long, default_value_t = 0)]
     pub skip_count: u8,
+    /// Deliveries that another relay repeats with an unsigned route of a higher version to itself.
+    #[arg(long, default_value_t = 0)]
+    pub invented_route_count: u8,
     /// Messages whose device tags an invalid signature, for its home and for any relay.
     #[arg(long, default_value_t = 0)]
     pub invalid_message_count: u8,

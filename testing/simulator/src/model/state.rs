@@ -55,6 +55,8 @@ pub(super) enum Action {
     ReceiveWithFault(Shared<Packet>),
     /// The packet is a `Deliver`, and arrives without its `previous_key`.
     ReceiveWithSkip(Shared<Packet>),
+    /// The packet is a `Deliver`. A copy arrives from the relay that an invented route names.
+    ReceiveWithInventedRoute(Shared<Packet>),
     Submit,
     /// The device of a recovered sender submits a key below all of its earlier ones.
     SubmitLowerKey,
@@ -188,6 +190,9 @@ impl State {
         for packet in &self.packets {
             add_action(1, Action::Receive(packet.clone()));
             add_action(remaining.fault_count, Action::ReceiveWithFault(packet.clone()));
+            if remaining.invented_route_count > 0 && invent_route(packet).is_some() {
+                add_action(1, Action::ReceiveWithInventedRoute(packet.clone()));
+            }
             if remaining.skip_count > 0 && remove_previous_key(packet).is_some() {
                 add_action(1, Action::ReceiveWithSkip(packet.clone()));
             }
@@ -213,6 +218,21 @@ impl State {
                 self.packets.retain(|other| *other != packet);
                 let forged = remove_previous_key(&packet).expect("the action is enabled");
                 self.receive_packet(&Shared::new(forged), false)
+            }
+            Action::ReceiveWithInventedRoute(packet) => {
+                self.remaining.invented_route_count -= 1;
+                let (relay, input) = invent_route(&packet).expect("the action is enabled");
+                self.run_node(relay, Some(input))?;
+                let (cached, route) = (
+                    self.nodes[relay].shared.get_cached_route(create_account_id(0)),
+                    self.get_route(0),
+                );
+                ensure!(
+                    cached.is_none_or(|cached| cached.rank() <= route.rank()),
+                    SingleHome,
+                    "relay {relay} has cached {cached:?}, which is not committed"
+                );
+                Ok(())
             }
             Action::Submit => self.submit_message(create_key(self.submitted_count), None),
             Action::SubmitInvalid { relay } => {
@@ -455,6 +475,20 @@ fn remove_previous_key(packet: &Packet) -> Option<Packet> {
         return previous_key.take().and(Some(packet));
     }
     None
+}
+
+/// Returns the receiver and the forged input, if `packet` is a `Deliver` with an unsigned route.
+fn invent_route(packet: &Packet) -> Option<(usize, Input)> {
+    let Packet::ToRelay(relay, Input::Peer { message: PeerMessage::FlowRequest(request), .. }) =
+        packet
+    else {
+        return None;
+    };
+    let (mut request, peer) = (request.clone(), create_relay_id(1 - relay % 2));
+    request.sender_route.route = request.sender_route.move_to(peer);
+    let is_unsigned = request.is_route_unsigned();
+    is_unsigned
+        .then_some((*relay, Input::Peer { peer, message: PeerMessage::FlowRequest(request) }))
 }
 
 fn create_flow() -> FlowId {

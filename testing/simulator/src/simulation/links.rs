@@ -169,9 +169,9 @@ impl Simulation {
     fn open_socket(&mut self, socket_id: u64, origin: Origin) {
         let Socket { relay, peer, .. } = self.sockets.sockets[&socket_id];
         let round_trip = Duration::from_millis(self.profile.max_latency_ms);
-        match self
-            .update_link(relay, peer, |link, now| link.handle_connection(now, origin, round_trip))
-        {
+        match self.update_link(relay, peer, |link, now| {
+            link.handle_connection(now, origin, round_trip, vireo_protocol::PROTOCOL_VERSION)
+        }) {
             Some(id) => {
                 self.sockets
                     .sockets

@@ -79,6 +79,9 @@ fn decide_request(
 ) -> Result<bool> {
     let address = ReplyAddress::new(peer, request);
     let FlowId { sender, recipient, .. } = request.flow();
+    if let Some(is_decided) = check_unsigned_route(transaction, peer, request, lookup_rank) {
+        return Ok(is_decided);
+    }
     let sender_rank = get_sender_rank(transaction, peer, sender, lookup_rank);
     let is_superseded =
         matches!(sender_rank, SenderRank::Confirmed(rank) if request.sender_route.rank() < rank);
@@ -109,6 +112,31 @@ fn decide_request(
         Decision::NeedsLookup => return Ok(false),
     }
     Ok(true)
+}
+
+/// Returns none if the request's route is known to be committed. Otherwise returns whether the
+/// request has been answered, or else must wait for a lookup.
+fn check_unsigned_route(
+    transaction: &mut Transaction<'_>,
+    peer: RelayId,
+    request: &FlowRequest,
+    lookup_rank: SenderRank,
+) -> Option<bool> {
+    #[cfg(feature = "mutants")]
+    if crate::Mutant::TrustUnsignedRoute.is_enabled(transaction) {
+        return None;
+    }
+    let route = request.sender_route.route;
+    if !request.is_route_unsigned() || transaction.host.get_route(route.account) == Some(route) {
+        return None;
+    }
+    if lookup_rank == SenderRank::Unconfirmed && !transaction.is_directory_unreachable {
+        return Some(false);
+    }
+    transaction.record_rule(Rule::SenderRouteUnknown);
+    let address = ReplyAddress::new(peer, request);
+    transaction.outputs.extend(address.map(|address| address.create_reply(Verdict::RouteUnknown)));
+    Some(true)
 }
 
 /// Checks the request's form, and that `peer` is the sender's newest cached home.

@@ -3,7 +3,9 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use vireo_protocol::{FlowOperation, FlowRequest, MessageKey, PeerMessage, RelayId};
+use vireo_protocol::{
+    DeliverExtension, FlowOperation, FlowRequest, MessageKey, PeerMessage, RelayId,
+};
 use vireo_state::{ReadError, ScanLimit};
 
 use super::invalid_envelopes::FAULTY_SENDER_WINDOW;
@@ -267,7 +269,11 @@ impl Scheduler {
             outbox.flow.transmitted_through = transmitted_through.max(entry.key);
             let previous_key = loaded.in_flight.back().map(|entry| entry.key);
             loaded.in_flight.push_back(entry);
-            let OutboxRow { envelope, extensions } = message.envelope;
+            let OutboxRow { envelope, mut extensions } = message.envelope;
+            // The recipient's home looks an unknown sender up anyway. A retry has the signatures.
+            if loaded.failure_count == 0 && destination.home != transaction.config.relay {
+                extensions.0.push(DeliverExtension::UnsignedRoute);
+            }
             let operation = FlowOperation::Deliver { envelope, previous_key, extensions };
             loaded.send_request(outbox, destination, operation);
             (sent_count, sent_bytes) = (sent_count + 1, sent_bytes + byte_count);

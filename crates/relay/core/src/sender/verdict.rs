@@ -107,7 +107,13 @@ impl Scheduler {
                 self.restart_flow(id, None);
             }
             (Verdict::Moving, _) => self.retry_flow(outbox, TRANSIENT_REFUSAL),
-            (Verdict::OutOfOrder | Verdict::Delivered | Verdict::Expired(_), _) => {
+            (
+                Verdict::OutOfOrder
+                | Verdict::RouteUnknown
+                | Verdict::Delivered
+                | Verdict::Expired(_),
+                _,
+            ) => {
                 // Each attempt may resolve only one message, and must not repeat a whole window.
                 self.get_loaded_flow(id).window = RETRY_WINDOW;
                 self.retry_flow(outbox, BROKEN_PIPELINE)
@@ -226,7 +232,7 @@ const TRANSIENT_REFUSAL: RetryPolicy = RetryPolicy {
     max_failure_count: 64,
     is_transient: true,
 };
-/// An earlier message of the attempt expired or was lost.
+/// An earlier message of the attempt expired or was lost, or the attempt lacked signatures.
 const BROKEN_PIPELINE: RetryPolicy = RetryPolicy { immediate_retry_count: 1, ..TRANSIENT_REFUSAL };
 const PERSISTENT_REFUSAL: RetryPolicy = RetryPolicy {
     immediate_retry_count: 0,

@@ -65,6 +65,7 @@ impl Link {
         now: Duration,
         origin: Origin,
         round_trip: Duration,
+        protocol_version: u32,
     ) -> Option<ConnectionId> {
         let is_preferred = match origin {
             Origin::Dialed => self.local < self.peer,
@@ -82,8 +83,11 @@ impl Link {
         self.dial = DialState { started_at: self.dial.started_at, ..DialState::default() };
         self.last_connection_id.0 += 1;
         let id = self.last_connection_id;
-        self.connection =
-            Some(Connection::new(id, now, is_preferred, round_trip, self.initial_window_bytes));
+        let mut connection =
+            Connection::new(id, now, is_preferred, round_trip, self.initial_window_bytes);
+        connection.compactor =
+            (protocol_version >= 4).then(|| crate::FrameCompactor::new(self.local, self.peer));
+        self.connection = Some(connection);
         self.unchecked_receipt = self.unchecked_receipt.or(self.peer_receipt);
         for receipt in self.iter_receipts() {
             self.queue.push_frame(LinkFrame::Receipt(receipt), 0, true);

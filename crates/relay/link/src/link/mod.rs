@@ -209,6 +209,13 @@ impl Link {
         {
             frames.insert(0, LinkFrame::Receipt(receipt));
         }
+        let frames = match &mut connection.compactor {
+            _ if self.peer == self.local => frames,
+            Some(compactor) => {
+                frames.into_iter().map(|frame| compactor.compact_frame(frame)).collect()
+            }
+            None => frames.into_iter().filter_map(LinkFrame::into_version_3).collect(),
+        };
         self.signal_credit();
         frames
     }
@@ -230,8 +237,13 @@ impl Link {
         frame: LinkFrame,
     ) -> Result<Option<Incoming>, PeerViolation> {
         let Some(connection) = find_connection(&mut self.connection, id) else { return Ok(None) };
-        let byte_count = estimate_frame_bytes(&frame);
         connection.liveness.record_arrival(now);
+        let frame = match &mut connection.compactor {
+            Some(compactor) => compactor.expand_frame(frame),
+            None => Some(frame),
+        };
+        let Some(frame) = frame else { return Ok(None) };
+        let byte_count = estimate_frame_bytes(&frame);
         connection.liveness.record_traffic(now, byte_count);
         // Otherwise the next `Ping` shows the progress of frames that cause no answer.
         if byte_count > 0 && connection.liveness.is_ping_unanswered() {
@@ -271,6 +283,11 @@ impl Link {
             LinkFrame::Hello { .. }
             | LinkFrame::FailoverHello { .. }
             | LinkFrame::AlreadyConnected => return Err(PeerViolation::RepeatedHandshake),
+            LinkFrame::CompactDeliver(_)
+            | LinkFrame::CompactDelivered { .. }
+            | LinkFrame::CompactReceipt { .. } => {
+                return Err(PeerViolation::FrameOfLaterVersion);
+            }
         }
         Ok(None)
     }

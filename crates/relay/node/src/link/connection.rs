@@ -104,11 +104,7 @@ impl Connection {
             return Ok(());
         }
         buffer.clear();
-        let frames = match self.peer.get_protocol_version() {
-            3 => self.take_frames().into_iter().filter_map(LinkFrame::into_version_3).collect(),
-            _ => self.take_frames(),
-        };
-        encode_frames(codec, frames, buffer);
+        encode_frames(codec, self.take_frames(), buffer);
         self.leader.relay.metrics.peer_sent_bytes.inc_by(buffer.len() as u64);
         stream.queue_bytes(buffer)?;
         stream.flush().map(drop)

@@ -148,8 +148,12 @@ impl Peer {
         origin: Origin,
     ) {
         let mut driver = self.driver.lock();
-        let id =
-            driver.link.handle_connection(self.created_at.elapsed(), origin, channel.round_trip);
+        let id = driver.link.handle_connection(
+            self.created_at.elapsed(),
+            origin,
+            channel.round_trip,
+            channel.protocol_version,
+        );
         self.execute_events(leader, &mut driver);
         let Some(id) = id else { return };
         driver.protocol_version = channel.protocol_version;

@@ -1,0 +1,123 @@
+//! Compact frames expand to the frames that were sent, and meet their size.
+
+use vireo_link::FrameCompactor;
+use vireo_protocol::*;
+
+const IDS: [RelayId; 2] = [RelayId([1; 32]), RelayId([2; 32])];
+const LENGTH_PREFIX_BYTES: usize = 4;
+
+struct Pair([FrameCompactor; 2]);
+
+impl Pair {
+    fn new() -> Self {
+        Self([FrameCompactor::new(IDS[0], IDS[1]), FrameCompactor::new(IDS[1], IDS[0])])
+    }
+
+    /// Sends `frame` from the side with `index`, and returns its size on the connection.
+    #[track_caller]
+    fn transfer_frame(&mut self, index: usize, frame: LinkFrame) -> usize {
+        let bytes = encode(&self.0[index].compact_frame(frame.clone()));
+        assert_eq!(self.0[1 - index].expand_frame(decode(&bytes).unwrap()), Some(frame));
+        LENGTH_PREFIX_BYTES + bytes.len()
+    }
+
+    fn send_request(&mut self, index: u64) -> usize {
+        self.transfer_frame(0, LinkFrame::Message(PeerMessage::FlowRequest(create_request(index))))
+    }
+
+    fn send_reply(&mut self, index: u64, verdict: Verdict) -> usize {
+        let request = create_request(index);
+        let (flow, key, attempt) = (request.flow(), request.key(), request.attempt);
+        let mut reply = FlowReply { flow, key, incarnation: 1, attempt, verdict };
+        if reply.verdict == Verdict::Delivered && index % 2 == 1 {
+            reply.mark_recipient_offline();
+        }
+        self.transfer_frame(1, LinkFrame::Message(PeerMessage::FlowReply(reply)))
+    }
+
+    fn send_receipt(&mut self, index: usize, boot_id: u64, durable_index: u64) -> usize {
+        let record = Receipt { relay: IDS[index], boot_id, durable_index };
+        self.transfer_frame(
+            index,
+            LinkFrame::Receipt(Signed { record, signature: Signature([3; 64]) }),
+        )
+    }
+}
+
+#[test]
+fn envelope_of_790_bytes_takes_under_1000_with_a_receipt_in_each_direction() {
+    let mut pair = Pair::new();
+    let mut exchange_message = |index: u64| {
+        let credit = LinkFrame::Credit { completed_bytes: 1 << 27, window_bytes: 1 << 20 };
+        let receipts = [0, 1].map(|side| pair.send_receipt(side, u64::MAX, (1 << 27) + index));
+        let message = pair.send_request(index) + pair.send_reply(index, Verdict::Delivered);
+        (message, receipts[0] + receipts[1] + pair.transfer_frame(1, credit))
+    };
+    exchange_message(0);
+    assert_eq!(exchange_message(1), (830, 158));
+}
+
+#[test]
+fn replies_expand_in_any_order_also_beyond_the_references_and_for_repeated_requests() {
+    let mut pair = Pair::new();
+    for index in (0..3000).chain([0, 1]) {
+        pair.send_request(index);
+    }
+    for index in (0..3000).rev().chain([0, 1]) {
+        pair.send_reply(
+            index,
+            if index % 3 == 0 { Verdict::RetryLater } else { Verdict::Delivered },
+        );
+    }
+    // Every reference is free again.
+    for index in 0..1024 {
+        pair.send_request(index);
+    }
+    assert!((0..1024).all(|index| pair.send_reply(index, Verdict::Delivered) < 10));
+}
+
+#[test]
+fn receipt_of_another_boot_and_a_signed_route_are_sent_whole() {
+    let mut pair = Pair::new();
+    let sizes =
+        [(1, 1), (1, 2), (2, 3), (2, 4)].map(|(boot, index)| pair.send_receipt(0, boot, index));
+    assert_eq!(sizes, [103, 70, 103, 70]);
+    let mut request = create_request(0);
+    request.sender_route.account_signature = Signature([4; 64]);
+    let FlowOperation::Deliver { extensions, .. } = &mut request.operation else { unreachable!() };
+    extensions.0.pop();
+    pair.transfer_frame(0, LinkFrame::Message(PeerMessage::FlowRequest(request)));
+}
+
+#[test]
+fn frame_that_refers_to_nothing_is_dropped() {
+    let mut pair = Pair::new();
+    let verdict = LinkFrame::CompactDelivered { reference: 0, is_recipient_offline: false };
+    let receipt = LinkFrame::CompactReceipt { durable_index: 1, signature: Signature([0; 64]) };
+    assert_eq!([verdict, receipt].map(|frame| pair.0[0].expand_frame(frame)), [None, None]);
+}
+
+/// Messages 2n and 2n + 1 have the same key, and different senders.
+fn create_request(index: u64) -> FlowRequest {
+    let sender = AccountId([index as u8 % 2; 32]);
+    let flow = FlowId { sender, device: DeviceId([5; 32]), recipient: AccountId([6; 32]) };
+    let key = MessageKey::new(Timestamp(index / 2), [0; 10]);
+    let message = Message { flow, key, ciphertext: vec![0; 611].into() };
+    let envelope = Envelope { message, proof: Vec::new(), signature: Signature([7; 64]) };
+    assert_eq!(encode(&envelope).len(), 790);
+    let extensions =
+        Extensions(vec![DeliverExtension::Tag(Tag([8; 16])), DeliverExtension::UnsignedRoute]);
+    let signature = Signature([0; 64]);
+    let route = Route::new(sender, IDS[0]);
+    FlowRequest {
+        sender_route: CommittedRoute {
+            route,
+            account_signature: signature,
+            directory_signature: signature,
+        },
+        incarnation: 1,
+        attempt: 3,
+        backlog: false,
+        operation: FlowOperation::Deliver { envelope, previous_key: None, extensions },
+    }
+}
