@@ -1,0 +1,68 @@
+# MAC tags in place of signature checks
+
+Each message paid two Ed25519 checks, one at each home. They were 36 of 210 µs per exchange in a profile of `ae6e30d`, and a from-scratch relay
+spent 36 to 44 µs more with them than with MACs. A burst shares one signature, but chat has few bursts. [An earlier attempt](signature-checks.md#no-check-at-the-senders-home)
+dropped the check at the sender's home, and was [reverted](bugs/relay/invalid-envelope-is-saved.md) because any faulty client then had invalid signatures saved.
+
+## Where the key comes from
+
+| Option | Result |
+|---|---|
+| A key agreement for each flow, kept in the flow record | Rejected. It costs as much as a check, so short flows lose, and the record moves to the next home. |
+| The static Diffie-Hellman secret of the two ids as the key | Rejected. It needs no request, but the relay must cache a key for each foreign device, and a miss costs a check. |
+| Trust the logged-in connection instead of a tag for the own home | Rejected. The login is not bound to the TLS session, so a proxy could fill an outbox. The tag costs 18 bytes. |
+| Verify lazily, and store the unverified signature | Rejected after a model check. A former home can have a message appended twice. |
+| **The relay derives the key from its secret and the device's id, and issues it encrypted** | Built. The relay stores nothing, and the agreement is paid once for each device and contact. |
+
+The encrypted key is safe to give to anyone, so the sender's home forwards the request, and the device never contacts a foreign relay. The mask is not
+authenticated: a wrong key only makes a tag invalid, and then the signature decides.
+
+The device stores a key for each recipient, not for each relay. It then needs no request for an account's home, and a move needs no notice: the key is
+requested again after a day, and until then the new home checks the signature. The library requests it beside the recipient's prekeys, so the first message usually has it.
+
+**The tag is stored in the outbox row.** The first design kept it in memory. But a relay that falls behind reads its messages from disk, so its peers would have paid for the
+signatures again exactly under overload. It also tells the home which envelopes can still be appended, which the next section needs.
+
+## A device that tags its own invalid signature
+
+Such an envelope can be appended. The old rule, "refused and invalid, so expired", then breaks P1 after a lost verdict and a move of either account.
+
+| Option | Result |
+|---|---|
+| Keep the check at the sender's home | Safe and simple, but half of the gain. Not needed. |
+| Deliver rule 1 before the signature check | Not enough. A recipient's home of `ae6e30d` refuses first, and a delayed copy with a tag can be appended after the expiry. |
+| The recipient's home commits the expiry | A former home could then suppress messages with a forged future key |
+| Resolve it as `unknown` | Weakens P1 |
+| Always wait for the deadline | A former home that corrupts one exported signature would block the flow for 7 days |
+| **Probe, and let a move drop the tag** | Built |
+
+The probe exists already, also in `ae6e30d`. It returns `delivered_through` and makes the recipient's home refuse lower ranks. After a move, the new home has no tag, and the probe excludes
+every copy that had one, so the outcome is known at once. Only the home that holds the tag must wait for the deadline, and only its own device can cause that. `ae6e30d` would still expire the
+envelope by itself, so an export to version 3 verifies the outbox and waits. The recipient's rules did not change.
+
+The model runs the real handlers, with a device that tags for any relay, and a third relay that has the rules of `ae6e30d`.
+
+| Messages (invalid) | Sender moves | Recipient moves | Other | Old relay | States |
+|---|---|---|---|---|---|
+| 2 (1) | 1 | 0 | | yes | 251,215 |
+| 1 (1) | 1 | 0 | 1 tick; 1 fault | yes | 30,293; 19,309 |
+| 1 (1) | 1 | 1 | | yes | 46,216 |
+| 1 (1) | 0 | 1 | 1 tick; 1 fault | yes | 43,183; 15,421 |
+| 1 (1) | 2; 0 | 0; 2 | | no | 5,546; 2,802 |
+| 2 (2) | 0 | 0 | 2 ticks | no | 192,966 |
+| 1 (1) | 0 | 0 | 1 recovery | no | 374 |
+
+None violates a promise. Four mutants do: expiring without a probe, ignoring its watermark, exporting to version 3, and expiring despite a tag. The last one survived
+at first. It needs a recipient that leaves and returns while a copy is delayed, and a repeated packet so that the sender learns of the move.
+
+What remains: the probe's flow record is retired once the flow is empty. A former home that replays its tagged copy after that is refused only by the check of its route, so
+within [that check's windows](../docs/promises.md#former-homes) it can add an unreadable entry for an expired, invalid envelope.
+
+## A wrong guess in the library
+
+The profile first stored the keys at once after each change, and then at most every 5 s. A command that sends one message got its home's key first, stored the other as
+requested, and exited. The next commands then sent no tag for a minute. Now `close` stores the keys, and unanswered requests are not stored.
+
+## Measurements
+
+The driver's devices fetch their keys during the setup, and drop the recipient's before every 20th message. That message pays a signature check, a request through both relays and a key agreement.
