@@ -54,9 +54,11 @@ run_step() {
   done
   local start_s=$SECONDS elapsed_s user_s system_s log_file="$log_directory/$name.log"
   echo "==> $name: ${step_commands[$name]}"
+  touch "$log_directory/$name.running"
   # Bash starts background jobs with SIGINT and SIGQUIT ignored, which the tests would inherit.
   { time eval "env --default-signal=INT,QUIT ${step_commands[$name]}" &>"$log_file" </dev/null; } \
     2>"$log_directory/$name.time" || result=FAILED
+  rm "$log_directory/$name.running"
   read -r elapsed_s user_s system_s <"$log_directory/$name.time"
   printf 'started at %4d s, took %4d s, %5d s of CPU\n' "$start_s" "$elapsed_s" $((user_s + system_s)) \
     >"$log_directory/$name.time"

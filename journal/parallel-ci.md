@@ -11,3 +11,7 @@
 
 Bash starts a background job with SIGINT ignored, which its children inherit. The steps therefore run under `env --default-signal`.
 The wheel takes 22 CPU-minutes, because maturin builds the binding generator with another profile.
+
+**A wrong guess: longest first, without weights.** The longest tests are also the widest: each crash-point test runs 8 federations, and each move-crash test 2. Starting
+all of them together, on a machine that other work had already loaded to 150, raised the load to 700, and 12 of the first 15 timed out. They now count as 8 and 2 threads, in a group of
+at most 16. The reproductions also use a third of their jobs until the Rust tests have ended.

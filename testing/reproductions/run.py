@@ -10,7 +10,7 @@ import sys
 import tempfile
 import time
 import tomllib
-from concurrent.futures import ThreadPoolExecutor
+from concurrent.futures import Future, ThreadPoolExecutor
 from pathlib import Path
 
 SCRIPT_DIRECTORY = Path(__file__).resolve().parent
@@ -109,6 +109,9 @@ def main() -> None:
         help="only the scripts that start no earlier release, or only those that do",
     )
     parser.add_argument("--jobs", type=int, default=max(1, len(os.sched_getaffinity(0)) * 3 // 4))
+    parser.add_argument(
+        "--reduce-while", type=Path, help="while this file exists, run a third of the jobs"
+    )
     parser.add_argument("--log-directory", type=Path, default=Path("target/reproductions/logs"))
     arguments = parser.parse_args()
     exit_codes = load_expected_exit_codes()
@@ -119,12 +122,19 @@ def main() -> None:
         is_upgrade = arguments.group == "upgrades"
         names = [name for name in names if is_upgrade_script(name) == is_upgrade]
     arguments.log_directory.mkdir(parents=True, exist_ok=True)
+    futures: list[Future[str]] = []
     with ThreadPoolExecutor(arguments.jobs) as executor:
-        results = list(
-            executor.map(
-                lambda name: check_script(name, exit_codes[name], arguments.log_directory), names
+        for name in names:
+            while (
+                arguments.reduce_while
+                and arguments.reduce_while.exists()
+                and 3 * sum(not future.done() for future in futures) >= arguments.jobs
+            ):
+                time.sleep(0.5)
+            futures.append(
+                executor.submit(check_script, name, exit_codes[name], arguments.log_directory)
             )
-        )
+    results = [future.result() for future in futures]
     failed_names = [name for name, result in zip(names, results) if result == "FAILED"]
     for name in failed_names:
         output = (arguments.log_directory / f"{name}.log").read_text(errors="replace")
