@@ -20,6 +20,7 @@ pub mod limits;
 mod link;
 mod message_key;
 pub mod mirror;
+pub mod node_query;
 mod peer;
 mod prekeys;
 mod register;

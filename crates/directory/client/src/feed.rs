@@ -34,6 +34,11 @@ impl ChangeFeed {
         Self { client, sequence: None, start_sequence: 0, next_poll_time: Instant::now() }
     }
 
+    /// Returns the sequence number up to which the feed has reported every change, or else a gap.
+    pub fn get_sequence(&self) -> Option<u64> {
+        self.sequence
+    }
+
     /// Waits for the first answer. Every change after it is reported, or else a gap.
     pub async fn wait_until_started(&mut self) {
         while self.sequence.is_none() {

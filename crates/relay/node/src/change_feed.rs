@@ -74,8 +74,10 @@ impl Relay {
             std::future::pending::<()>().await;
         }
         loop {
+            self.route_copies.record_sequence(feed.get_sequence());
             let batch = feed.next_changes().await;
             if batch.follows_gap {
+                self.route_copies.record_gap();
                 self.routes.clear();
                 changed_relays.gap_found.notify_one();
             }
@@ -117,6 +119,7 @@ impl Relay {
 
     /// Lets a process that continues the previous one reach its peers without the directory.
     pub(crate) fn load_recorded_descriptors(&self) {
+        self.route_copies.service_resumed.notify_one();
         if let Some((_, descriptors)) = self.open_descriptor_record().read_value() {
             self.descriptors.add_descriptors(descriptors);
         }

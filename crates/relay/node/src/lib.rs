@@ -22,10 +22,12 @@ mod link;
 mod metrics;
 mod mirror;
 mod node;
+mod node_queries;
 mod partition;
 mod redirects;
 mod relay;
 mod replication;
+mod route_copies;
 mod routes;
 mod takeover;
 

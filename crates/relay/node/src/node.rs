@@ -12,6 +12,7 @@ use tokio_util::sync::CancellationToken;
 use tokio_util::task::AbortOnDropHandle;
 use vireo_metrics::Registry;
 use vireo_mirror_host::NodeNeeds;
+use vireo_protocol::node_query::NODE_QUERY_PROTOCOL;
 use vireo_protocol::{ApiError, ErrorCode, MIRROR_PROTOCOLS};
 use vireo_transport::{Identity, LINK_MONITOR, Listener, bind_tcp_listener};
 
@@ -46,7 +47,7 @@ pub async fn run(
         relay.lease.publish_final_receipt().await;
     }
     services.shutdown().await;
-    relay.replica.shut_down().await;
+    tokio::join!(relay.replica.shut_down(), relay.save_route_cache());
     relay.evidence.save_evidence().await;
     relay.event_loops.stop().await;
     result
@@ -62,7 +63,7 @@ fn start_services(
     let listener = Listener::bind_protocols(
         config.peers.listen,
         &identity,
-        &[&[vireo_protocol::PEER_PROTOCOL][..], &MIRROR_PROTOCOLS.0].concat(),
+        &[&[vireo_protocol::PEER_PROTOCOL, NODE_QUERY_PROTOCOL][..], &MIRROR_PROTOCOLS.0].concat(),
     )
     .context("peers.listen")?;
     let links = accept_links(relay.clone(), listener);
@@ -95,6 +96,8 @@ fn start_services(
     services.spawn(monitor_disk(relay.clone()));
     services.spawn(relay.clone().publish_descriptor_during_start());
     services.spawn(crate::replication::report_impairment(relay.clone()));
+    let copies = relay.clone().maintain_route_copies();
+    services.spawn(async { match copies.await {} });
     let witness = relay.clone();
     services.spawn(async move { witness.witness_directory().await });
     let relay = relay.clone();

@@ -24,6 +24,7 @@ use crate::event_loop::EventLoops;
 use crate::latency::PhaseDurations;
 use crate::metrics::Metrics;
 use crate::mirror::{Mirroring, open_replica};
+use crate::route_copies::RouteCopies;
 use crate::routes::RouteCache;
 use crate::{Leader, RelayConfig};
 
@@ -52,6 +53,7 @@ pub struct Relay {
     pub(crate) drain: Drain,
     pub(crate) dialer: Dialer,
     pub(crate) routes: RouteCache,
+    pub(crate) route_copies: RouteCopies,
     pub(crate) sessions: Sessions,
     pub(crate) metrics: Metrics,
     pub(crate) descriptor: RwLock<Option<Signed<RelayDescriptor>>>,
@@ -115,6 +117,7 @@ impl Relay {
             drain: Drain::default(),
             dialer: Dialer::new(Identity::from_seed(&key.to_seed()), config.peers.to_dial_policy()),
             routes: RouteCache::new(core_count.min(SLOT_COUNT)),
+            route_copies: RouteCopies::default(),
             sessions: Sessions::default(),
             metrics: Metrics::default(),
             descriptor: RwLock::default(),

@@ -5,6 +5,7 @@ use std::time::{Duration, Instant};
 
 use parking_lot::RwLock;
 use quick_cache::sync::Cache;
+use vireo_protocol::node_query::SavedRoute;
 use vireo_protocol::{AccountId, Route, RouteRank};
 
 pub(crate) struct RouteCache {
@@ -86,6 +87,30 @@ impl RouteCache {
     /// Returns whether the change feed has recently reported a higher rank than that of `route`.
     pub fn is_superseded(&self, route: &Route) -> bool {
         self.reported_ranks.read().is_superseded(route)
+    }
+
+    pub fn count_routes(&self) -> usize {
+        self.routes.len()
+    }
+
+    pub fn list_routes(&self) -> Vec<SavedRoute> {
+        let save_route = |(_, CachedRoute { route, is_confirmed, is_fresh })| SavedRoute {
+            route,
+            is_confirmed,
+            is_fresh,
+        };
+        self.routes.iter().map(save_route).collect()
+    }
+
+    /// Caches an entry of an earlier process or another node.
+    pub fn restore_route(&self, SavedRoute { route, is_confirmed, is_fresh }: SavedRoute) {
+        self.insert_route(CachedRoute { route, is_confirmed, is_fresh });
+    }
+
+    /// Undoes [`Self::restore_route`] of a route that may be out of date.
+    pub fn remove_unconfirmed_route(&self, route: &Route) {
+        self.routes
+            .remove_if(&route.account, |cached| cached.route == *route && !cached.is_confirmed);
     }
 
     /// Forgets everything, because the change feed has skipped changes.

@@ -6,6 +6,7 @@ use tokio::sync::Semaphore;
 use tokio::task::JoinSet;
 use vireo_core::LinkState;
 use vireo_link::{DialPurpose, Origin, create_hello, parse_hello};
+use vireo_protocol::node_query::NODE_QUERY_PROTOCOL;
 use vireo_protocol::{LinkFrame, MIRROR_PROTOCOLS, RelayDescriptor, RelayId, Signed};
 use vireo_transport::{Accepted, Listener};
 
@@ -33,7 +34,9 @@ pub(crate) async fn accept_links(relay: Arc<Relay>, mut listener: Listener) {
         let Ok(permit) = permits.clone().try_acquire_owned() else { continue };
         let relay = relay.clone();
         handshakes.spawn(async move {
-            if let Err(error) = relay.accept_link(id, accepted).await {
+            if accepted.alpn_name() == Some(NODE_QUERY_PROTOCOL) {
+                let _ = relay.answer_node_query(accepted).await;
+            } else if let Err(error) = relay.accept_link(id, accepted).await {
                 tracing::debug!(peer = %id, "refused a link: {error}");
             }
             drop(permit);
