@@ -12,6 +12,14 @@ fn seeded_walks_lose_nothing_and_return_to_service() {
 }
 
 #[test]
+fn reboots_without_the_directory_lose_no_commit() {
+    let failure = (6000..7000).into_par_iter().find_map_first(|seed| {
+        run_mirror_seed(seed, None).err().map(|trace| format!("seed {seed}: {trace}"))
+    });
+    assert!(failure.is_none(), "{}", failure.unwrap());
+}
+
+#[test]
 fn removing_any_condition_gives_a_violation() {
     // These have scripted tests in the library.
     let scripted = [
@@ -30,9 +38,19 @@ fn removing_any_condition_gives_a_violation() {
         Condition::ResumeWithCurrentDisk,
         Condition::ResumeOnlyUnsealed,
     ];
+    let reboot = [
+        Condition::ReopenWithNewHandle,
+        Condition::ReopenAtLongestLog,
+        Condition::ReopenOnlyUnsealed,
+        Condition::ReopenWithSyncedLog,
+    ];
     let conditions = Condition::value_variants().iter();
     for &condition in conditions.filter(|item| !scripted.contains(item)) {
-        let mut seeds = if resumption.contains(&condition) { 2000..4000 } else { 0..2000 };
+        let mut seeds = match condition {
+            _ if reboot.contains(&condition) => 6000..8000,
+            _ if resumption.contains(&condition) => 2000..4000,
+            _ => 0..2000,
+        };
         let has_violation = seeds.any(|seed| run_mirror_seed(seed, Some(condition)).is_err());
         assert!(has_violation, "no seed fails without {condition:?}");
     }
@@ -52,6 +70,7 @@ fn exhaustive_search_finds_a_violation_only_without_a_condition() {
         store_fault_count: 0,
         takeover_count: 0,
         resumption_count: 0,
+        reboot_count: 0,
         catch_up: false,
         without: None,
     };

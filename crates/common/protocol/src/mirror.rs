@@ -20,6 +20,8 @@ pub const MAX_MIRROR_ADDRESS_BYTES: usize = 260;
 pub const MAX_BLOCK_BYTES: usize = 256 << 10;
 /// A frame ends with the block that reaches this length.
 pub const FRAME_BLOCK_BYTES: usize = 512 << 10;
+/// Maximum length of a note: a lease with 1,024 withdrawn boots.
+pub const MAX_NOTE_BYTES: usize = 16 << 10;
 /// Maximum length of a frame.
 pub const MAX_MIRROR_FRAME_BYTES: usize = 1 << 20;
 
@@ -271,6 +273,43 @@ pub enum MirrorRequest {
     },
     /// Answered with `Epochs`.
     ListEpochs,
+    /// Keeps `note` in memory for the source's next process, if the segment is open, and makes the
+    /// segment outlast a reboot of the mirror. Answered with `Note`.
+    StoreNote {
+        /// The segment.
+        handle: SegmentHandle,
+        /// At most [`MAX_NOTE_BYTES`], encrypted.
+        note: Blob,
+    },
+    /// Answered with `Note`.
+    ReadNote,
+    /// Continues an unsealed segment after a reboot of either side. Answered with `Reopened`.
+    Reopen(Reopening),
+}
+
+/// The argument of [`MirrorRequest::Reopen`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Reopening {
+    /// The mirror has rebooted, and the writer has kept running.
+    SameWriter {
+        /// The writer's handle.
+        handle: SegmentHandle,
+        /// The last record that the mirror has synced in this segment, or 0. An older disk is refused.
+        synced_index: u64,
+    },
+    /// The writer has rebooted. Only this handle, with a new random boot id, is accepted from now on.
+    NewWriter(SegmentHandle),
+}
+
+/// A mirror's clock, and what it keeps for its source.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct MirrorNote {
+    /// The random id of the mirror's start, which names the clock.
+    pub boot_id: u64,
+    /// The time on a clock that includes suspend and never steps.
+    pub uptime_ms: u64,
+    /// The last note that this start has stored.
+    pub note: Option<Blob>,
 }
 
 /// The records that a [`MirrorRequest::Read`] returns.
@@ -315,6 +354,13 @@ pub enum MirrorResponse {
     ExportOffer(Box<Signed<ExportOffer>>),
     /// The epoch of each of the source's segments on this mirror.
     Epochs(Vec<(SegmentId, u64)>),
+    /// The source's note.
+    Note(MirrorNote),
+    /// The segment accepts writes again.
+    Reopened {
+        /// The index of the log's last block, whose record may be incomplete; 0 if it has none.
+        last_index: u64,
+    },
 }
 
 /// Digests of a machine's id and of its kernel's boot id, each absent if it is unreadable. They are

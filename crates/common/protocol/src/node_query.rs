@@ -5,7 +5,8 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{FederationId, Route};
+use crate::directory::RelaySnapshot;
+use crate::{Blob, FederationId, Route, Signed};
 
 /// The ALPN identifier.
 pub const NODE_QUERY_PROTOCOL: &[u8] = b"vireo-node/1";
@@ -20,6 +21,13 @@ pub enum NodeQuery {
         /// The routes are omitted if this is the cache's [`RouteCacheHeader::version`].
         known_version: Option<u64>,
     },
+    /// From any relay. Answered with `Snapshot`.
+    ReadSnapshot,
+    /// From a node of the same relay. Answered with `Lease`, by a leader of this Raft term that has one.
+    ReadLease {
+        /// The term in which the client follows.
+        raft_term: u64,
+    },
 }
 
 /// A frame from the server, which closes the connection after the last one or instead of a refusal.
@@ -29,6 +37,24 @@ pub enum NodeAnswer {
     RouteCache(RouteCacheHeader),
     /// A part of the cache.
     Routes(Vec<SavedRoute>),
+    /// What the node knows of the directory's decisions about the client.
+    Snapshot(Box<SnapshotReport>),
+    /// The leader's lease.
+    Lease {
+        /// Its times are on the leader's uptime clock.
+        lease: Blob,
+        /// The time on that clock.
+        uptime_ms: u64,
+    },
+}
+
+/// The answer to [`NodeQuery::ReadSnapshot`].
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SnapshotReport {
+    /// The node's newest snapshot of the client.
+    pub snapshot: Option<Signed<RelaySnapshot>>,
+    /// Whether the directory has just renewed the node's lease.
+    pub reaches_directory: bool,
 }
 
 /// Describes a copy of a route cache. A node stores this format too.

@@ -10,6 +10,7 @@ use tokio::time::Instant;
 use vireo_protocol::directory::*;
 use vireo_protocol::limits::MAX_LOOKUP_ACCOUNTS;
 use vireo_protocol::mirror::{MirrorOperation, MirrorOperationResult, MirrorRegister};
+use vireo_protocol::node_query::SnapshotReport;
 use vireo_protocol::{
     AccountId, ApiError, CommittedRoute, ErrorCode, FederationId, FederationInfo, InvalidSignature,
     RegisterOperation, RelayDescriptor, RelayId, Route, SecretKey, Signed, Verify,
@@ -113,6 +114,11 @@ impl DirectoryClient {
     /// Returns the witness's newest receipt of the directory.
     pub fn get_receipt(&self) -> Option<Signed<DirectoryReceipt>> {
         self.witness.as_ref()?.get_receipt()
+    }
+
+    /// See [`Witness::create_report`].
+    pub fn create_report(&self, relay: RelayId) -> Option<SnapshotReport> {
+        Some(self.witness.as_ref()?.create_report(relay))
     }
 
     /// Adds node addresses that an earlier process learned.

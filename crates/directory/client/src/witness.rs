@@ -1,12 +1,15 @@
 //! The evidence of the directory's decisions that a relay collects with each request.
 
+use std::time::{Duration, Instant};
+
 use parking_lot::Mutex;
 use tokio::sync::{Notify, watch};
 use vireo_protocol::directory::{
     CheckedRequest, CheckedResponse, DirectoryEvidence, DirectoryReceipt, ReportId, Request,
     Response,
 };
-use vireo_protocol::{ApiError, DecodeError, Signed, decode, encode};
+use vireo_protocol::node_query::SnapshotReport;
+use vireo_protocol::{ApiError, DecodeError, RelayId, Signed, decode, encode};
 
 /// Holds the [`DirectoryEvidence`] of one process.
 #[derive(Default)]
@@ -14,6 +17,7 @@ pub struct Witness {
     evidence: Mutex<DirectoryEvidence>,
     requested_report: watch::Sender<Option<ReportId>>,
     decision_received: Notify,
+    renewed_at: Mutex<Option<Instant>>,
 }
 
 impl Witness {
@@ -30,6 +34,14 @@ impl Witness {
     /// Returns the receipt of the newest known decision.
     pub fn get_receipt(&self) -> Option<Signed<DirectoryReceipt>> {
         self.evidence.lock().receipt
+    }
+
+    /// Returns what this process knows about `relay`.
+    pub fn create_report(&self, relay: RelayId) -> SnapshotReport {
+        let snapshot = self.evidence.lock().snapshots.get(&relay).cloned();
+        let renewed_at = *self.renewed_at.lock();
+        let reaches_directory = renewed_at.is_some_and(|time| time.elapsed() < MAX_RENEWAL_AGE);
+        SnapshotReport { snapshot, reaches_directory }
     }
 
     /// Returns a receiver of the report that the directory's last response has requested.
@@ -56,6 +68,9 @@ impl Witness {
     ) -> Result<Result<Response, ApiError>, DecodeError> {
         let CheckedResponse { result, receipt, snapshots, requested_report } = response;
         let result = decode(&result)?;
+        if matches!(result, Ok(Response::RenewLease(_))) {
+            *self.renewed_at.lock() = Some(Instant::now());
+        }
         let is_own_operation = matches!(
             result,
             Ok(Response::ApplyOperations(_)
@@ -77,3 +92,6 @@ impl Witness {
         Ok(result)
     }
 }
+
+/// Two intervals between renewals.
+const MAX_RENEWAL_AGE: Duration = Duration::from_secs(2);

@@ -8,7 +8,7 @@ use std::cmp::{Reverse, max_by_key};
 
 use vireo_protocol::directory::{Admission, RelaySnapshot, RepairStage, SNAPSHOT_PAGE_BYTES};
 use vireo_protocol::takeover::{Takeover, TakeoverPhase};
-use vireo_protocol::{FederationId, RelayId, encode};
+use vireo_protocol::{FederationId, Receipt, RelayId, Signed, encode};
 use vireo_state::{ReadError, RowSource, ScanLimit, decode_row};
 
 use crate::history::read_head;
@@ -55,6 +55,27 @@ pub fn read_snapshot_sequence(
     Ok(SNAPSHOT_SEQUENCES.join(&relay.0).read(source)?.unwrap_or(0))
 }
 
+/// Returns whether, by its `snapshot`, a relay may continue the mirror segment of the register's
+/// `epoch`: it is admitted, and no takeover, start or switch has followed that.
+pub fn is_segment_current(snapshot: &RelaySnapshot, epoch: u64) -> bool {
+    decode_snapshot(snapshot).is_ok_and(|(content, ..)| {
+        content.admission == Admission::Admitted
+            && content.takeover.phase == TakeoverPhase::Inactive
+            && content.mirrors.is_some_and(|(register, deposit)| {
+                register.epoch < epoch || (register.epoch == epoch && deposit.tails.is_empty())
+            })
+    })
+}
+
+/// Relays still store the shorter snapshots that earlier releases have signed.
+fn decode_snapshot(
+    RelaySnapshot { content, .. }: &RelaySnapshot,
+) -> Result<(SnapshotContent, SnapshotExtension, Option<Signed<Receipt>>), ReadError> {
+    decode_row(content)
+        .or_else(|_| decode_row(content).map(|(row, extension)| (row, extension, None)))
+        .or_else(|_| decode_row(content).map(|row| (row, Default::default(), None)))
+}
+
 impl Transaction<'_> {
     /// Replaces the snapshot of `relay` if its rows have changed.
     pub(crate) fn update_snapshot(&mut self, relay: RelayId) -> Result<(), ReadError> {
@@ -64,14 +85,7 @@ impl Transaction<'_> {
     }
 
     pub(crate) fn merge_snapshot(&mut self, snapshot: &RelaySnapshot) -> Result<(), RequestError> {
-        let (content, extension, evidence): (SnapshotContent, _, Option<_>) =
-            decode_row(&snapshot.content)
-                .or_else(|_| {
-                    decode_row(&snapshot.content).map(|(row, extension)| (row, extension, None))
-                })
-                .or_else(|_| {
-                    decode_row(&snapshot.content).map(|row| (row, Default::default(), None))
-                })?;
+        let (content, extension, evidence) = decode_snapshot(snapshot)?;
         let stored = self.build_snapshot(snapshot.relay)?;
         let is_void = stored.as_ref().is_some_and(|stored| stored.generation > content.generation);
         self.merge_content(snapshot.relay, content, stored)?;

@@ -6,9 +6,9 @@ use std::time::Duration;
 
 use tokio::time::{Instant, timeout};
 use tokio_util::sync::CancellationToken;
-use vireo_protocol::RelayId;
 use vireo_protocol::directory::{Admission, Consistency};
 use vireo_protocol::mirror::{MirrorRefusal, MirrorRegister, SegmentHandle};
+use vireo_protocol::{Blob, RelayId};
 use vireo_transport::Accepted;
 
 use crate::connection::serve_connection;
@@ -22,6 +22,8 @@ pub(crate) struct Client {
     pub active_at: Instant,
     /// Whether it has opened a segment since it last had no connection.
     pub is_writing: bool,
+    /// What its writer has left for its next process.
+    pub note: Option<Blob>,
     registration: Option<Registration>,
 }
 
@@ -39,6 +41,7 @@ impl Service {
             connections: VecDeque::new(),
             active_at: Instant::now(),
             is_writing: false,
+            note: None,
             registration: None,
         }))
     }

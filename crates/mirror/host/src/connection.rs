@@ -175,6 +175,11 @@ impl Connection<'_> {
                 return Ok(MirrorResponse::ExportOffer(Box::new(offer)));
             }
             MirrorRequest::Export(relay) => self.start_export(relay).await?,
+            MirrorRequest::StoreNote { handle, note } => {
+                return service.store_note(source, handle, note);
+            }
+            MirrorRequest::ReadNote => return Ok(service.read_note(source)),
+            MirrorRequest::Reopen(reopening) => return service.reopen_segment(source, reopening),
             MirrorRequest::ListSegments => return Ok(list_segments()),
             MirrorRequest::ListEpochs => {
                 let epochs = service.disk.borrow().rules.catalog().list_epochs(source);
@@ -182,6 +187,7 @@ impl Connection<'_> {
             }
             MirrorRequest::Seal { epoch } => {
                 service.disk.borrow_mut().rules.seal_segments(source, epoch);
+                service.save_seals()?;
                 return Ok(list_segments());
             }
             MirrorRequest::WritePart { handle, blocks } => self.write_part(handle, blocks).await?,

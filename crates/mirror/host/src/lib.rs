@@ -16,6 +16,7 @@ mod disk;
 mod headroom;
 mod maintenance;
 mod quota;
+mod reboots;
 mod service;
 pub mod standalone;
 mod takeover;

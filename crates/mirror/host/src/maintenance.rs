@@ -93,13 +93,14 @@ async fn poll_registers(service: &Service) -> Infallible {
 /// Waits until the directory answers, so that the sources can switch to segments of this boot.
 async fn seal_resumed_segments(service: &Service) -> Infallible {
     let find_source = || service.disk.borrow().rules.find_resumed_source();
-    while let Some(source) = find_source() {
-        match service.read_register(source, Consistency::Linearizable).await {
-            Some(_) => service.disk.borrow_mut().rules.seal_resumed_segments(),
-            None => sleep(MIN_REGISTER_INTERVAL).await,
+    loop {
+        if let Some(source) = find_source()
+            && service.read_register(source, Consistency::Linearizable).await.is_some()
+        {
+            service.disk.borrow_mut().rules.seal_resumed_segments();
         }
+        sleep(MIN_REGISTER_INTERVAL).await;
     }
-    std::future::pending().await
 }
 
 /// Reads every file again and again, so that damage is found before a restore needs the file.

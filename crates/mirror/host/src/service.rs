@@ -22,6 +22,7 @@ use crate::bandwidth::BandwidthLimiter;
 use crate::config::Limits;
 use crate::disk::{Disk, SyncTicket};
 use crate::headroom::Headroom;
+use crate::reboots::UnsealedFile;
 use crate::{Shared, maintenance};
 
 /// The state that the tasks of the mirror's thread share.
@@ -29,6 +30,7 @@ pub(crate) struct Service {
     pub shared: Arc<Shared>,
     pub directory: PathBuf,
     pub disk: RefCell<Disk>,
+    pub unsealed_file: RefCell<UnsealedFile>,
     /// The size of the incomplete parts of each source that has one.
     pub upload_bytes: RefCell<BTreeMap<RelayId, u64>>,
     /// Wakes the task that saves the catalog, which also notices a failed disk.
@@ -93,10 +95,12 @@ impl Service {
     fn open(shared: Arc<Shared>) -> anyhow::Result<Self> {
         let directory = shared.options.data_directory.join("mirror");
         let limits = shared.options.config.compute_limits(shared.options.kind);
-        let disk = Disk::open(&directory, &shared.options.key)?;
+        let mut disk = Disk::open(&directory, &shared.options.key)?;
+        let unsealed_file = UnsealedFile::open(&directory, &shared.options.key, &mut disk.rules);
         let headroom = Headroom::restore(&directory, limits.disk_bytes, disk.rules.source_bytes());
         Ok(Self {
             disk: RefCell::new(disk),
+            unsealed_file: RefCell::new(unsealed_file),
             directory,
             upload_bytes: RefCell::default(),
             disk_changed: Notify::new(),

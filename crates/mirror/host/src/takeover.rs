@@ -130,6 +130,7 @@ impl Service {
         let Some(segment) = register.segments.last() else { return Some(()) };
         if segment.mirrors.iter().any(|mirror| mirror.boot_id == boot_id) {
             self.disk.borrow_mut().rules.seal_segments(source, segment.epoch);
+            self.save_seals().ok()?;
             self.disk.borrow_mut().sync().ok()?;
             let summaries = self.disk.borrow().rules.catalog().list_segments(source);
             let summary = summaries.iter().find(|summary| summary.id == segment.id);

@@ -5,8 +5,8 @@ use std::collections::BTreeMap;
 use serde::{Deserialize, Serialize};
 use vireo_protocol::RelayId;
 use vireo_protocol::mirror::{
-    BlockHeader, MAX_SEGMENT_COUNT, MirrorRefusal, MirrorRegister, Segment, SegmentHandle,
-    SegmentId, StoredPart,
+    BlockHeader, MAX_SEGMENT_COUNT, MirrorRefusal, MirrorRegister, Reopening, Segment,
+    SegmentHandle, SegmentId, StoredPart,
 };
 
 use crate::{BlockLayout, Catalog, Change, FileEffect, SegmentKey};
@@ -23,6 +23,8 @@ pub struct Mirror {
     sealed_epochs: BTreeMap<RelayId, u64>,
     /// The handle of each stored segment that accepts writes. A *resumed* one has an earlier boot id.
     open_handles: BTreeMap<SegmentKey, SegmentHandle>,
+    /// The segments that were open before a reboot. Only their writer can open them again.
+    suspended_handles: BTreeMap<SegmentKey, SegmentHandle>,
     /// The size of each source that has a file.
     source_bytes: BTreeMap<RelayId, u64>,
     changes: Vec<(SegmentKey, Change, FileEffect)>,
@@ -51,6 +53,7 @@ impl Mirror {
             catalog,
             sealed_epochs: BTreeMap::new(),
             open_handles: BTreeMap::new(),
+            suspended_handles: BTreeMap::new(),
             source_bytes,
             changes: Vec::new(),
         }
@@ -124,20 +127,67 @@ impl Mirror {
         }
     }
 
-    /// Returns the source of any resumed segment that is still open.
+    /// Returns the segments that may be reopened after a reboot. The caller stores the list durably
+    /// before it answers a seal or a reopening.
+    pub fn list_unsealed_segments(&self) -> Vec<(RelayId, SegmentHandle)> {
+        let handles = self.suspended_handles.iter().chain(&self.open_handles);
+        BTreeMap::from_iter(handles).into_iter().map(|(key, &handle)| (key.0, handle)).collect()
+    }
+
+    /// Takes the stored result of [`Self::list_unsealed_segments`].
+    pub fn suspend_segments(&mut self, segments: &[(RelayId, SegmentHandle)]) {
+        let handles = segments.iter().map(|&(source, handle)| ((source, handle.id), handle));
+        self.suspended_handles.extend(handles);
+    }
+
+    /// Continues an unsealed segment, and returns the index of its last block.
+    pub fn reopen_segment(
+        &mut self,
+        source: RelayId,
+        reopening: Reopening,
+    ) -> Result<u64, MirrorRefusal> {
+        let (Reopening::SameWriter { handle, .. } | Reopening::NewWriter(handle)) = reopening;
+        let key = (source, handle.id);
+        let stored = self.catalog.segments.get(&key).ok_or(MirrorRefusal::Sealed)?;
+        let last_index = stored.last_block.map_or(0, |block| block.index);
+        let open_handle = self.open_handles.get(&key);
+        let is_allowed = match reopening {
+            Reopening::SameWriter { synced_index, .. } => {
+                let is_partial = stored.last_block.is_some_and(|block| !block.is_last);
+                open_handle.or(self.suspended_handles.get(&key)) == Some(&handle)
+                    && last_index.saturating_sub(is_partial.into()) >= synced_index
+            }
+            Reopening::NewWriter(_) => open_handle.is_some_and(|open| open.epoch == handle.epoch),
+        };
+        if !is_allowed {
+            return Err(MirrorRefusal::Sealed);
+        }
+        // Appends of the previous writer may still be on their way.
+        self.seal_segments(source, handle.epoch);
+        self.open_handles.insert(key, handle);
+        Ok(last_index)
+    }
+
+    /// Returns the source of any resumed or suspended segment.
     pub fn find_resumed_source(&self) -> Option<RelayId> {
-        let mut handles = self.open_handles.iter();
+        let mut handles = self.open_handles.iter().chain(&self.suspended_handles);
         handles.find(|(_, handle)| handle.boot_id != self.boot_id).map(|(key, _)| key.0)
     }
 
-    /// Makes the sources of the resumed segments switch to new ones.
+    /// Makes the sources of the resumed and suspended segments switch to new ones.
     pub fn seal_resumed_segments(&mut self) {
-        self.open_handles.retain(|_, handle| handle.boot_id == self.boot_id);
+        let boot_id = self.boot_id;
+        self.retain_handles(|_, handle| handle.boot_id == boot_id);
     }
 
     /// Keeps the next process from resuming the segments of `source`, unless it writes to them again.
     pub fn close_segments(&mut self, source: RelayId) {
-        self.open_handles.retain(|key, _| key.0 != source);
+        self.retain_handles(|key, _| key.0 != source);
+    }
+
+    fn retain_handles(&mut self, is_kept: impl Fn(&SegmentKey, &SegmentHandle) -> bool) {
+        self.open_handles.retain(|key, handle| is_kept(key, handle));
+        self.suspended_handles.retain(|key, handle| is_kept(key, handle));
     }
 
     /// Returns `None` unless the segment is stored.
@@ -233,7 +283,7 @@ impl Mirror {
     pub fn seal_segments(&mut self, source: RelayId, epoch: u64) {
         let sealed_epoch = self.sealed_epochs.entry(source).or_default();
         *sealed_epoch = epoch.max(*sealed_epoch);
-        self.open_handles.retain(|key, handle| key.0 != source || handle.epoch > epoch);
+        self.retain_handles(|key, handle| key.0 != source || handle.epoch > epoch);
     }
 
     /// Records that a file of the segment has changed or missing bytes. Returns whether that is new.
@@ -278,7 +328,7 @@ impl Mirror {
 
     fn delete_segments(&mut self, source: RelayId, ids: Vec<SegmentId>) {
         for id in ids {
-            self.open_handles.remove(&(source, id));
+            self.retain_handles(|&key, _| key != (source, id));
             self.record_change((source, id), Change::Delete);
         }
     }

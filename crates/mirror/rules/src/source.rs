@@ -129,6 +129,11 @@ impl Source {
         self.confirmed_sequence + self.unconfirmed.len() as u64
     }
 
+    /// Returns the last record, confirmed or not.
+    pub fn get_tail(&self) -> LogPosition {
+        self.unconfirmed.back().copied().unwrap_or(self.confirmed)
+    }
+
     /// Adds an entry after which the log ends at `tail`, and returns its sequence.
     pub fn add_entry(&mut self, tail: LogPosition) -> u64 {
         self.unconfirmed.push_back(tail);

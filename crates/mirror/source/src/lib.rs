@@ -18,10 +18,12 @@ mod local;
 mod lost_copy;
 mod lost_segments;
 mod moved_mirror;
+mod notes;
 mod pacing;
 mod pipeline;
 mod placement;
 mod quota;
+mod reboots;
 mod restore;
 mod resumption;
 mod seal;
@@ -32,7 +34,9 @@ mod status;
 mod survey;
 mod switch;
 mod transfer;
+mod witnesses;
 
+use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -44,7 +48,7 @@ use vireo_directory_client::{DescriptorCache, DirectoryClient, DirectoryError};
 use vireo_mirror_rules::{ChainKey, Cipher, MaskKey};
 use vireo_protocol::directory::Consistency;
 use vireo_protocol::mirror::{MirrorOperation, MirrorOperationResult, Segment};
-use vireo_protocol::{Blob, ErrorCode, Receipt, RelayId, SecretKey, Signed};
+use vireo_protocol::{Blob, ErrorCode, Receipt, RelayDescriptor, RelayId, SecretKey, Signed};
 use vireo_reliability::Backoff;
 use vireo_storage::{CommitQueue, Database, StoreError};
 use vireo_transport::{DialPolicy, Identity};
@@ -93,6 +97,8 @@ pub struct SourceOptions {
     pub key: SecretKey,
     /// The store, whose log nothing else has opened.
     pub database: Database,
+    /// The store's directory.
+    pub data_directory: PathBuf,
     /// The client with which the relay renews its lease, so that it is not its own second copy.
     pub directory: DirectoryClient,
     /// The relays among which mirrors are chosen.
@@ -123,6 +129,16 @@ pub trait SourceNode: Sync {
     fn prepare_segment(&self);
     /// Continues the lease of the previous process, whose last commit ends the store. Returns whether it can.
     fn resume_service(&self) -> bool;
+    /// Returns the lease, on a clock that is at most `offset_ms` ahead of this machine's uptime.
+    fn export_lease(&self, offset_ms: i64) -> Option<Blob>;
+
+    /// Like [`Self::resume_service`], with an exported `lease`. This machine's uptime is at most
+    /// `offset_ms` ahead of its clock.
+    fn resume_exported_lease(&self, lease: &[u8], offset_ms: i64) -> bool;
+
+    /// Returns the descriptors that the previous process has stored.
+    fn list_stored_descriptors(&self) -> Vec<Signed<RelayDescriptor>>;
+
     /// Lets the relay commit through `queue`, which the future may already do.
     fn start_term(&self, queue: &CommitQueue) -> impl Future<Output = anyhow::Result<()>> + Send;
     /// Announces that the queue is about to close.
@@ -162,7 +178,10 @@ impl MirrorSource {
         Arc::new(Self {
             identity: Identity::from_seed(&options.key.to_seed()),
             chain_key: ChainKey::derive(&options.key),
-            writer_records: Arc::new(WriterRecords::new(options.key.to_id())),
+            writer_records: Arc::new(WriterRecords::new(
+                options.key.to_id(),
+                &options.data_directory,
+            )),
             placement: Mutex::new(Placement::new(&options.own_address, &options.config)),
             progress: Mutex::default(),
             peak_latency: Mutex::default(),

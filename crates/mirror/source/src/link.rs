@@ -8,7 +8,9 @@ use parking_lot::Mutex;
 use tokio::sync::Notify;
 use tokio::time::{Instant, sleep, sleep_until};
 use vireo_mirror_rules::Cipher;
-use vireo_protocol::mirror::{MirrorAddress, MirrorRequest, MirrorResponse, SegmentHandle};
+use vireo_protocol::mirror::{
+    MirrorAddress, MirrorRefusal, MirrorRequest, MirrorResponse, SegmentHandle,
+};
 use vireo_reliability::{Backoff, StallTimer};
 
 use crate::client::{Connection, MirrorError, RequestWriter, ResponseReader};
@@ -116,10 +118,13 @@ impl MirrorSource {
                 Err(error) => error,
             };
             let may_recover = matches!(error, MirrorError::Unreachable(_) | MirrorError::Silent);
+            let is_sealed = error == MirrorError::Refused(MirrorRefusal::Sealed);
             link.state.lock().is_redialing = may_recover && failure_count == 0;
             link.state.lock().problem = Some(error);
             self.link_changed.notify_waiters();
-            if !may_recover {
+            if is_sealed {
+                let Some(()) = self.reopen_link(&pipeline, &link).await else { return };
+            } else if !may_recover {
                 return;
             } else if failure_count > 0 {
                 sleep(RETRY_BACKOFF.compute_delay(failure_count - 1)).await;

@@ -1,6 +1,7 @@
 //! A start without the directory: it continues the segment of the previous process, as if that had
 //! only been paused. See `docs/restarts.md`.
 
+use std::path::Path;
 use std::time::Duration;
 
 use futures_util::future::try_join_all;
@@ -12,10 +13,11 @@ use vireo_protocol::mirror::{
     LogPosition, MirrorOperation, MirrorRefusal, MirrorRegister, MirrorRequest, Segment,
     SegmentHandle, SegmentMirror,
 };
-use vireo_storage::RestartRecord;
+use vireo_storage::{RestartRecord, StoreError};
 
 use crate::client::MirrorError;
-use crate::local::{LocalStore, read_records};
+use crate::local::{LocalStore, StoreHandle, read_records};
+use crate::notes::RegisterFile;
 use crate::start::Writer;
 use crate::survey::OpenMirror;
 use crate::transfer::encrypt_frames;
@@ -26,20 +28,22 @@ pub(crate) struct WriterRecords {
     register: Mutex<RestartRecord<Option<MirrorRegister>>>,
     /// The writer's id, and the last record that it may have sent.
     tail: Mutex<RestartRecord<(u64, LogPosition)>>,
+    pub register_file: RegisterFile,
 }
 
 impl WriterRecords {
-    pub fn new(relay: RelayId) -> Self {
+    pub fn new(relay: RelayId, data_directory: &Path) -> Self {
         Self {
+            register_file: RegisterFile::new(relay, data_directory),
             register: RestartRecord::new(format!("register-{relay}")).into(),
             tail: RestartRecord::new(format!("tail-{relay}")).into(),
         }
     }
 
-    /// Records that the last segment of `register` is active. Pass `None` before a proposal is sent,
-    /// because that may take effect after a crash.
-    pub fn store_register(&self, register: Option<MirrorRegister>) {
-        self.register.lock().store_value(&register);
+    /// Records that the last segment of `register` is active.
+    pub fn store_register(&self, register: MirrorRegister) {
+        self.register.lock().store_value(&Some(register.clone()));
+        self.register_file.set_register(Some(register));
     }
 
     /// Call it before the record at `head` is sent to a mirror.
@@ -53,33 +57,58 @@ impl WriterRecords {
         let register = self.register.lock().take_value(Duration::MAX)??;
         let (writer_id, tail) = self.tail.lock().take_value(Duration::MAX)?;
         let is_current = register.segments.last()?.writer_id == writer_id
-            && store.log.is_ok()
             && store.read_head()?.tail == tail
-            && !store.has_unmirrored_commits()
-            && !store.database.has_found_damage();
+            && is_store_intact(store);
         is_current.then_some((register, tail))
     }
 }
 
 impl MirrorSource {
+    /// Keeps any later process from continuing the segment. Call it before a proposal is sent, because
+    /// that may take effect after a crash.
+    pub(crate) async fn withdraw_register(&self) -> Result<(), StoreError> {
+        let records = self.writer_records.clone();
+        records.register.lock().store_value(&None);
+        records.register_file.set_register(None);
+        run_blocking(move || records.register_file.update_file().map(drop)).await
+    }
+
     /// Returns the writer of the previous process, unless the directory answers first.
     pub(crate) async fn resume_writer(
         &self,
-        store: &LocalStore,
+        store: &mut StoreHandle,
         node: &impl SourceNode,
     ) -> Result<Option<Writer>, SourceError> {
         let previous = self.writer_records.take_previous_writer(store);
-        let Some((register, tail)) = previous.filter(|_| node.prepare_start().is_ok()) else {
+        let records = self.writer_records.clone();
+        let stored = run_blocking(move || records.register_file.read_register()).await;
+        let stored = stored.filter(|_| is_store_intact(store));
+        if (previous.is_none() && stored.is_none()) || node.prepare_start().is_err() {
             return Ok(None);
-        };
-        let writer = tokio::select! {
+        }
+        let read_directory = self.call_directory(MirrorOperation::Read);
+        let mut read_directory = std::pin::pin!(read_directory);
+        if let Some((register, tail)) = previous {
+            let writer = tokio::select! {
+                biased;
+                result = &mut read_directory => return result.map(|_| None),
+                writer = self.resume_segment(register, tail) => writer,
+            };
+            if writer.is_some() && node.resume_service() {
+                tracing::warn!(
+                    "the directory does not answer; continuing from the previous process"
+                );
+                return Ok(writer);
+            }
+        }
+        let Some(stored) = stored else { return Ok(None) };
+        let reopened = tokio::select! {
             biased;
-            result = self.call_directory(MirrorOperation::Read) => result.map(|_| None)?,
-            writer = self.resume_segment(register, tail) => writer,
+            result = &mut read_directory => return result.map(|_| None),
+            reopened = self.reopen_after_reboot(stored, node) => reopened,
         };
-        Ok(writer.filter(|_| node.resume_service()).inspect(|_| {
-            tracing::warn!("the directory does not answer; continuing from the previous process");
-        }))
+        let Some(reopened) = reopened else { return Ok(None) };
+        self.resume_after_reboot(reopened, store, node).await
     }
 
     /// Waits until every mirror has the log up to `tail`. Returns `None` if one can never continue.
@@ -108,7 +137,7 @@ impl MirrorSource {
         Some(Writer { rules, register, mirrors })
     }
 
-    async fn resume_mirror(
+    pub(crate) async fn resume_mirror(
         &self,
         segment: &Segment,
         SegmentMirror { address, boot_id }: &SegmentMirror,
@@ -131,5 +160,9 @@ impl MirrorSource {
     }
 }
 
+fn is_store_intact(store: &LocalStore) -> bool {
+    store.log.is_ok() && !store.has_unmirrored_commits() && !store.database.has_found_damage()
+}
+
 /// Above the duration of an election, so that a start outside an outage takes the usual path.
-const DIRECTORY_TIMEOUT: Duration = Duration::from_secs(2);
+pub(crate) const DIRECTORY_TIMEOUT: Duration = Duration::from_secs(2);

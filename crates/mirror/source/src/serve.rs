@@ -103,11 +103,13 @@ impl MirrorSource {
             },
             true = wait_for_takeover => Err(SourceError::TakenOver),
             never = self.maintain_fallback_exporters() => match never {},
+            never = self.maintain_notes(node, &threads.pipeline) => match never {},
         };
         node.end_term();
-        if !stop.is_cancelled() {
-            self.writer_records.store_register(None);
-        }
+        let result = match stop.is_cancelled() {
+            true => result,
+            false => result.and(self.withdraw_register().await.map_err(SourceError::from)),
+        };
         if result.is_ok() {
             let (sender, closed) = tokio::sync::oneshot::channel();
             queue.create_writer().commit_with(Urgency::Immediate, move |_| {
@@ -187,7 +189,7 @@ impl Supervisor<'_> {
             is_needed.then(|| rules.propose_segment(id, segment_mirrors, quorum))?
         });
         let Some(segment) = segment else { return Ok(()) };
-        self.source.writer_records.store_register(None);
+        self.source.withdraw_register().await?;
         let operation = self.source.create_append(segment, false);
         let register = self.apply_operation(operation).await?;
         (self.prepare_segment)();
@@ -221,7 +223,7 @@ impl Supervisor<'_> {
         self.pipeline.update_rules(|rules| rules.set_copy_missing(is_copy_missing));
         self.first_needed_epoch =
             self.first_needed_epoch.max(compute_first_needed_epoch(&previous_links));
-        source.writer_records.store_register(Some(register.clone()));
+        source.writer_records.store_register(register.clone());
         let synced_sequence = mirrors
             .first()
             .map_or(0, |first| self.pipeline.start_segment(first.handle.id, mirrors.len()));

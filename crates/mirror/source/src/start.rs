@@ -84,7 +84,7 @@ impl MirrorSource {
         node: &impl SourceNode,
     ) -> Result<(Writer, CommitLog), SourceError> {
         let mut start = Start::open(self, node).await?;
-        let writer = match self.resume_writer(&start.store, node).await? {
+        let writer = match self.resume_writer(&mut start.store, node).await? {
             Some(writer) => writer,
             None => start.repeat_attempts().await?,
         };
@@ -136,6 +136,7 @@ impl<'a, N: SourceNode> Start<'a, N> {
 
     async fn run_attempt(&mut self) -> Result<Writer, StartError> {
         let (register, receipt) = self.read_register().await?;
+        self.source.withdraw_register().await?;
         self.is_directory_restored |= self.node.is_directory_restored();
         let mut is_register_suspect = self.is_directory_restored;
         let log = self.store.read_head().unwrap_or_default();

@@ -2,15 +2,17 @@
 
 use std::collections::BTreeSet;
 use std::convert::Infallible;
+use std::path::PathBuf;
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 use tokio::sync::Notify;
+use tokio::task::spawn_blocking;
 use vireo_directory_client::ChangeFeed;
 use vireo_mirror_host::track_directory_addresses;
 use vireo_protocol::directory::Change;
 use vireo_protocol::{RelayDescriptor, RelayId, Signed};
-use vireo_storage::RestartRecord;
+use vireo_storage::{read_checked_file, write_checked_file};
 
 use crate::Relay;
 
@@ -100,12 +102,15 @@ impl Relay {
     }
 
     async fn refresh_descriptors(&self, changed_relays: &ChangedRelays) -> Infallible {
-        let mut record = self.open_descriptor_record();
-        // An earlier process may not have heard of a revocation.
-        record.store_value(&self.descriptors.list_descriptors());
         self.reload_descriptors().await;
         loop {
-            record.store_value(&self.descriptors.list_descriptors());
+            let (path, descriptors) =
+                (self.get_descriptor_path(), self.descriptors.list_descriptors());
+            if let Ok(Err(error)) =
+                spawn_blocking(move || write_checked_file(&path, &descriptors)).await
+            {
+                tracing::warn!(%error, "cannot save the other relays' descriptors");
+            }
             tokio::select! {
                 () = changed_relays.id_added.notified() => {}
                 () = changed_relays.gap_found.notified() => self.reload_descriptors().await,
@@ -117,16 +122,19 @@ impl Relay {
         }
     }
 
-    /// Lets a process that continues the previous one reach its peers without the directory.
-    pub(crate) fn load_recorded_descriptors(&self) {
+    /// Lets a process that serves without the directory reach its peers. Any other ignores the stored
+    /// descriptors, which may precede a revocation.
+    pub(crate) fn load_stored_peers(&self) {
         self.route_copies.service_resumed.notify_one();
-        if let Some((_, descriptors)) = self.open_descriptor_record().read_value() {
-            self.descriptors.add_descriptors(descriptors);
-        }
+        self.descriptors.add_descriptors(self.read_stored_descriptors());
     }
 
-    fn open_descriptor_record(&self) -> RestartRecord<Vec<Signed<RelayDescriptor>>> {
-        RestartRecord::new(format!("descriptors-{}", self.id))
+    pub(crate) fn read_stored_descriptors(&self) -> Vec<Signed<RelayDescriptor>> {
+        read_checked_file(&self.get_descriptor_path()).unwrap_or_default().unwrap_or_default()
+    }
+
+    fn get_descriptor_path(&self) -> PathBuf {
+        self.config.data_directory.join("descriptors")
     }
 
     async fn reload_descriptors(&self) {

@@ -20,7 +20,7 @@ use vireo_mirror_source::{
 };
 use vireo_protocol::mirror::{MirrorAddress, MirrorKind, MirrorOperation};
 use vireo_protocol::takeover::ReportLiveness;
-use vireo_protocol::{ApiError, ErrorCode, Receipt, SecretKey, Signed};
+use vireo_protocol::{ApiError, Blob, ErrorCode, Receipt, RelayDescriptor, SecretKey, Signed};
 use vireo_replication::{ExternalLog, Replica, ReplicaOptions, ReplicationError};
 use vireo_state::Migration;
 use vireo_storage::{CommitQueue, Database, Store, StoreError};
@@ -76,6 +76,7 @@ impl Mirroring {
                 config: config.mirror.clone(),
                 key: key.clone(),
                 database: replica.database().clone(),
+                data_directory: config.data_directory.clone(),
                 directory: directory.clone(),
                 descriptors: descriptors.clone(),
                 dial_policy: config.peers.to_dial_policy(),
@@ -280,11 +281,20 @@ impl SourceNode for MirroredRelay<'_> {
     }
 
     fn resume_service(&self) -> bool {
-        let is_resumed = self.relay.lease.resume_lease();
-        if is_resumed {
-            self.relay.load_recorded_descriptors();
-        }
-        is_resumed
+        self.relay.lease.resume_lease().then(|| self.relay.load_stored_peers()).is_some()
+    }
+
+    fn export_lease(&self, offset_ms: i64) -> Option<Blob> {
+        self.relay.lease.export_lease(offset_ms)
+    }
+
+    fn resume_exported_lease(&self, lease: &[u8], offset_ms: i64) -> bool {
+        let is_resumed = self.relay.lease.resume_exported_lease(lease, offset_ms);
+        is_resumed.then(|| self.relay.load_stored_peers()).is_some()
+    }
+
+    fn list_stored_descriptors(&self) -> Vec<Signed<RelayDescriptor>> {
+        self.relay.read_stored_descriptors()
     }
 
     async fn start_term(&self, queue: &CommitQueue) -> anyhow::Result<()> {

@@ -98,6 +98,8 @@ fn start_services(
     services.spawn(crate::replication::report_impairment(relay.clone()));
     let copies = relay.clone().maintain_route_copies();
     services.spawn(async { match copies.await {} });
+    let first_lease = relay.clone().fetch_first_lease();
+    services.spawn(async { match first_lease.await {} });
     let witness = relay.clone();
     services.spawn(async move { witness.witness_directory().await });
     let relay = relay.clone();

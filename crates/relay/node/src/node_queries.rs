@@ -1,22 +1,26 @@
-//! Answers the queries of other nodes. Followers and starting nodes do so too.
+//! Answers the queries of other nodes, also as a follower or during a start, and asks the leader.
 
+use std::convert::Infallible;
 use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
 use futures_util::{SinkExt, StreamExt};
-use tokio::time::timeout;
+use tokio::time::{sleep, timeout};
 use tokio_util::codec::Framed;
+use vireo_directory_client::NodeAnswers;
 use vireo_protocol::RelayId;
 use vireo_protocol::limits::MAX_FRAME_BYTES;
 use vireo_protocol::node_query::{MAX_ANSWER_ROUTE_COUNT, NodeAnswer, NodeQuery};
+use vireo_storage::read_uptime_ms;
 use vireo_transport::{Accepted, DialPolicy, Dialer, FrameCodec, Identity};
 
 use crate::Relay;
 
 impl Relay {
     pub(crate) async fn answer_node_query(self: Arc<Self>, accepted: Accepted) -> io::Result<()> {
-        let is_own_node = RelayId(accepted.peer_key) == self.id;
+        let client = RelayId(accepted.peer_key);
+        let is_own_node = client == self.id;
         let max_frame_bytes = if is_own_node { MAX_FRAME_BYTES } else { MAX_FOREIGN_FRAME_BYTES };
         let codec = FrameCodec::<NodeQuery, NodeAnswer>::new(max_frame_bytes);
         let mut frames = Framed::new(accepted.stream, codec);
@@ -32,12 +36,52 @@ impl Relay {
                     answers.extend(chunks.map(|chunk| NodeAnswer::Routes(chunk.to_vec())));
                 }
             }
+            NodeQuery::ReadSnapshot => {
+                answers.push(NodeAnswer::Snapshot(Box::new(
+                    self.evidence.witness.create_report(client),
+                )));
+            }
+            NodeQuery::ReadLease { raft_term } if is_own_node => {
+                let status = self.replica.subscribe_status().borrow().clone();
+                let lease = self
+                    .lease
+                    .export_lease(0)
+                    .filter(|_| status.is_leader && status.term == raft_term);
+                answers.extend(
+                    lease.map(|lease| NodeAnswer::Lease { lease, uptime_ms: read_uptime_ms() }),
+                );
+            }
             _ => {}
         }
         for answer in answers {
             timeout(FRAME_TIMEOUT, frames.send(answer)).await??;
         }
         Ok(timeout(FRAME_TIMEOUT, frames.close()).await??)
+    }
+
+    /// Takes the leader's lease if this follower has started while the directory does not answer.
+    pub(crate) async fn fetch_first_lease(self: Arc<Self>) -> Infallible {
+        sleep(DIRECTORY_TIMEOUT).await;
+        while self.config.replication.is_some() && !self.lease.has_held_lease() {
+            if self.adopt_leader_lease().await.is_some() {
+                tracing::warn!("the directory does not answer; continuing with the leader's lease");
+                self.load_stored_peers();
+            }
+            sleep(LEASE_RETRY_DELAY).await;
+        }
+        std::future::pending().await
+    }
+
+    async fn adopt_leader_lease(&self) -> Option<()> {
+        let raft_term = self.replica.subscribe_status().borrow().term;
+        let (address, own_uptime_ms) = (self.get_leader_address()?, read_uptime_ms());
+        let (dialer, query) = (self.create_node_dialer(), NodeQuery::ReadLease { raft_term });
+        let mut answers = NodeAnswers::request(&dialer, self.id, &address, query).await.ok()?;
+        let NodeAnswer::Lease { lease, uptime_ms } = answers.receive_answer().await.ok()?? else {
+            return None;
+        };
+        let offset_ms = own_uptime_ms.wrapping_sub(uptime_ms).cast_signed();
+        self.lease.adopt_exported_lease(&lease, offset_ms).then_some(())
     }
 
     /// The operator has chosen the addresses of the relay's own nodes, so they may be private.
@@ -58,3 +102,6 @@ impl Relay {
 const MAX_FOREIGN_FRAME_BYTES: usize = 64 << 10;
 const QUERY_TIMEOUT: Duration = Duration::from_secs(5);
 const FRAME_TIMEOUT: Duration = Duration::from_secs(30);
+/// Above the duration of an election, so that a start outside an outage takes the usual path.
+const DIRECTORY_TIMEOUT: Duration = Duration::from_secs(2);
+const LEASE_RETRY_DELAY: Duration = Duration::from_millis(500);

@@ -83,6 +83,12 @@ impl RecordTime {
     }
 }
 
+/// Returns the time on a clock that includes suspend and never steps.
+pub fn read_uptime_ms() -> u64 {
+    let time = clock_gettime(UPTIME_CLOCK);
+    time.tv_sec as u64 * 1000 + time.tv_nsec as u64 / 1_000_000
+}
+
 /// Removes the records whose names end with `suffix`, as a reboot does.
 pub fn remove_restart_records(suffix: &str) -> io::Result<()> {
     for entry in fs::read_dir(open_directory()?)? {

@@ -52,6 +52,17 @@ pub(super) enum Action {
         machine: usize,
     },
     /// The directory answers a restarted mirror, or the mirror has rebooted.
+    ResumeAfterReboot {
+        machine: usize,
+    },
+    RebootMirror {
+        mirror: usize,
+        has_old_disk: bool,
+    },
+    Reopen {
+        machine: usize,
+        slot: usize,
+    },
     SealResumed {
         mirror: usize,
     },
@@ -137,6 +148,9 @@ impl Action {
             Self::CatchUp { .. } => (25, 1),
             Self::Resume { .. } => (26, 32),
             Self::SealResumed { .. } => (27, 1),
+            Self::ResumeAfterReboot { .. } => (26, 32),
+            Self::RebootMirror { .. } => (30, 1),
+            Self::Reopen { .. } => (31, 8),
         }
     }
 }
@@ -179,6 +193,9 @@ impl World {
             if self.bounds.mirror_restart_count > 0 {
                 actions.push(Action::RestartMirror { mirror });
                 disks.push(Disk::Mirror(mirror));
+                let reboots =
+                    [false, true].map(|has_old_disk| Action::RebootMirror { mirror, has_old_disk });
+                actions.extend(reboots.into_iter().filter(|_| self.bounds.reboot_count > 0));
             }
         }
         for disk in disks {
@@ -196,6 +213,8 @@ impl World {
             Process::Down => {
                 let previous_writer = self.machines[machine].previous_writer.as_ref();
                 actions.extend(previous_writer.map(|_| Action::Resume { machine }));
+                let rebooted_writer = previous_writer.filter(|_| self.bounds.reboot_count > 0);
+                actions.extend(rebooted_writer.map(|_| Action::ResumeAfterReboot { machine }));
                 return actions.extend(has_segments.then_some(Action::Start { machine }));
             }
             Process::Starting(_) => _ = self.add_start_actions(machine, mirror_sets, actions),
@@ -215,6 +234,8 @@ impl World {
                     let sets = mirror_sets.clone().chain([0]).filter(|_| has_segments);
                     actions.extend(sets.map(|mirrors| Action::Switch { machine, mirrors }));
                     let slots = 0..segment.mirrors.len();
+                    let reopenings = slots.clone().map(|slot| Action::Reopen { machine, slot });
+                    actions.extend(reopenings.filter(|_| self.bounds.reboot_count > 0));
                     let backfill =
                         |is_partial| move |slot| Action::Backfill { machine, slot, is_partial };
                     actions.extend(slots.clone().map(backfill(false)));
@@ -290,6 +311,11 @@ impl World {
             }
             Action::Crash { machine } => self.crash_process(machine),
             Action::Resume { machine } => self.resume_writer(machine)?,
+            Action::ResumeAfterReboot { machine } => self.resume_after_reboot(machine)?,
+            Action::RebootMirror { mirror, has_old_disk } => {
+                self.reboot_mirror(mirror, has_old_disk)?
+            }
+            Action::Reopen { machine, slot } => self.reopen_link(machine, slot)?,
             Action::SealResumed { mirror } => self.mirrors[mirror].rules.seal_resumed_segments(),
             Action::Start { machine } => self.start_process(machine)?,
             Action::Seal { machine, slot } => self.seal_mirror(machine, slot)?,
@@ -479,7 +505,7 @@ impl World {
         Some(())
     }
 
-    fn restart_mirror(&mut self, mirror: usize, catalog: Catalog) {
+    pub fn restart_mirror(&mut self, mirror: usize, catalog: Catalog) {
         self.bounds.mirror_restart_count -= 1;
         let boot_id =
             self.mirrors[mirror].rules.boot_id() + u64::from(!self.lacks(Condition::MirrorBootId));
@@ -488,7 +514,7 @@ impl World {
         self.mirrors[mirror].rules.resume_segments(&open_segments);
     }
 
-    fn roll_back_disk(&mut self, disk: Disk, is_erased: bool) -> Option<()> {
+    pub fn roll_back_disk(&mut self, disk: Disk, is_erased: bool) -> Option<()> {
         match disk {
             Disk::Relay => {
                 *self.fail_relay_disk()? =

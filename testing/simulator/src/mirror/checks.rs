@@ -139,6 +139,8 @@ impl World {
                     Action::Crash { .. } => is_timeout && is_starting,
                     Action::Start { machine } | Action::Resume { machine } => machine == owner,
                     Action::RestartMirror { .. }
+                    | Action::RebootMirror { .. }
+                    | Action::ResumeAfterReboot { .. }
                     | Action::TakeSnapshot(_)
                     | Action::TakeOver
                     | Action::CatchUp { .. }

@@ -8,6 +8,7 @@ mod actions;
 mod checks;
 mod export;
 mod maintenance;
+mod reboots;
 mod resumption;
 mod start;
 mod world;
@@ -55,6 +56,9 @@ pub struct MirrorBounds {
     /// Starts that continue a segment from a restart record. While any remain, mirrors do so too.
     #[arg(long, default_value_t = 0)]
     pub resumption_count: u8,
+    /// Starts that continue a segment after a reboot. While any remain, mirrors reboot too.
+    #[arg(long, default_value_t = 0)]
+    pub reboot_count: u8,
     /// Also lets former mirrors catch up, and backfills stop halfway.
     #[arg(long)]
     pub catch_up: bool,
@@ -131,6 +135,14 @@ pub enum Condition {
     ResumeWithCurrentDisk,
     /// A mirror resumes no segment that it has sealed, as it would from an expired record.
     ResumeOnlyUnsealed,
+    /// After a reboot of the writer, its mirrors refuse the appends of the previous process.
+    ReopenWithNewHandle,
+    /// That writer continues from the longest log of its disk and its mirrors.
+    ReopenAtLongestLog,
+    /// A mirror stores each seal before it answers.
+    ReopenOnlyUnsealed,
+    /// A rebooted mirror reopens a segment only if its disk has what it had synced.
+    ReopenWithSyncedLog,
 }
 
 /// Runs the walk of `seed` under faults, then ends the faults and checks that service returns.
@@ -144,6 +156,7 @@ pub fn run_mirror_seed(seed: u64, without: Option<Condition>) -> Result<(), Stri
         quorum: random.random_range(1..=segment_mirror_count),
         takeover_count: if seed % 4 == 3 { 3 } else { 0 },
         resumption_count: if seed % 4000 >= 2000 { 20 } else { 0 },
+        reboot_count: if seed % 8000 >= 6000 { 20 } else { 0 },
         without,
         ..WALK_BOUNDS
     });
@@ -235,6 +248,7 @@ const WALK_BOUNDS: MirrorBounds = MirrorBounds {
     store_fault_count: 10,
     takeover_count: 0,
     resumption_count: 0,
+    reboot_count: 0,
     catch_up: true,
     without: None,
 };

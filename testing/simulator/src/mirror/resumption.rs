@@ -1,6 +1,7 @@
 //! Restarts that continue a segment from a restart record, without the directory.
 
 use vireo_mirror_rules::{OpenSegment, Source};
+use vireo_protocol::mirror::LogPosition;
 
 use super::Condition;
 use super::world::{
@@ -24,6 +25,16 @@ impl World {
         let LocalDisk { log, has_unmirrored_commits } = self.machines[machine].disk;
         let tail = log.filter(|_| !has_unmirrored_commits)?.tail;
         (tail == previous.get_tail() || self.lacks(Condition::ResumeAtSentTail)).then_some(())?;
+        self.continue_writer(machine, previous, tail)
+    }
+
+    /// Copies the log up to `tail` to the mirrors of `previous`, and continues that writer.
+    pub fn continue_writer(
+        &mut self,
+        machine: usize,
+        previous: Writer,
+        tail: LogPosition,
+    ) -> Option<()> {
         let mut source = Source::resume_segment(&previous.register, tail)?;
         let segment = previous.register.segments.last()?;
         for mirror in &segment.mirrors {

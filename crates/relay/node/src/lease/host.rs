@@ -1,8 +1,6 @@
 //! The node's clocks and identity, for the lease rules.
 
-use rustix::time::clock_gettime;
 use vireo_protocol::{FederationId, Receipt, SecretKey, Signed, Timestamp, Verify};
-use vireo_storage::UPTIME_CLOCK;
 
 #[derive(Clone)]
 pub(super) struct LeaseHost {
@@ -18,8 +16,7 @@ impl LeaseHost {
 
 impl vireo_lease::Host for LeaseHost {
     fn read_uptime_ms(&self) -> u64 {
-        let time = clock_gettime(UPTIME_CLOCK);
-        time.tv_sec as u64 * 1000 + time.tv_nsec as u64 / 1_000_000
+        vireo_storage::read_uptime_ms()
     }
 
     fn read_wall_clock(&self) -> Timestamp {

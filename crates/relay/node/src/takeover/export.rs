@@ -115,6 +115,7 @@ impl Leader {
         let (path, store_config) = (directory.clone(), config.storage.clone());
         let open_database = move || Database::open(&path, &store_config);
         let options = SourceOptions {
+            data_directory: directory.clone(),
             config: MirrorConfig::default(),
             key: relay.key.clone(),
             database: tokio::task::spawn_blocking(open_database).await??,
