@@ -3,25 +3,47 @@
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
 use parking_lot::Mutex;
 use tokio::task::JoinSet;
 use tokio::time::{MissedTickBehavior, interval, sleep};
 use vireo_cluster::{Cluster, find_leader};
 use vireo_directory_client::{ChangeFeed, ClientOptions, DirectoryClient};
-use vireo_protocol::directory::{Change, Consistency, ReadReceipts, ReceiptUpdate};
-use vireo_protocol::{Receipt, RegisterOperation, RelayDescriptor, Route, SecretKey};
+use vireo_protocol::directory::*;
+use vireo_protocol::{
+    ApiError, Receipt, RegisterOperation, RelayDescriptor, Route, SecretKey, Signed, decode, encode,
+};
 
 /// The latency of each renewal since the last reset.
 type Latencies = Arc<Mutex<Vec<Duration>>>;
+
+/// A relay's receipt and snapshot sequence. The snapshots of all relays would need gigabytes here.
+#[derive(Default)]
+struct Evidence(Mutex<(Option<Signed<DirectoryReceipt>>, u64)>);
+
+impl Evidence {
+    async fn send_request<R: TypedRequest>(
+        &self,
+        client: &DirectoryClient,
+        request: R,
+    ) -> Result<R::Output> {
+        let ((receipt, snapshot_sequence), request) =
+            (*self.0.lock(), encode(&request.into()).into());
+        let response =
+            client.execute_request(CheckedRequest { receipt, snapshot_sequence, request }).await?;
+        let last_sequence = response.snapshots.last().map(|snapshot| snapshot.sequence);
+        let (receipt, sequence) = &mut *self.0.lock();
+        (*receipt, *sequence) = (response.receipt.or(*receipt), last_sequence.unwrap_or(*sequence));
+        let result: Result<Response, ApiError> = decode(&response.result)?;
+        R::extract_output(result?).context("the response does not match the request")
+    }
+}
 
 pub(crate) async fn measure_idle_relays(cluster: &Cluster, relay_count: usize) -> Result<()> {
     let (mut tasks, latencies) = (JoinSet::new(), Latencies::default());
     let create_relay = || {
         let options = ClientOptions { timeout: Duration::from_secs(60), ..Default::default() };
-        let key = options.key.clone();
-        let client = DirectoryClient::new(cluster.federation().clone(), options);
-        (key, client.with_witness(Arc::default()))
+        (options.key.clone(), DirectoryClient::new(cluster.federation().clone(), options))
     };
     for index in 0..relay_count {
         let (key, client) = create_relay();
@@ -29,7 +51,7 @@ pub(crate) async fn measure_idle_relays(cluster: &Cluster, relay_count: usize) -
         tasks.spawn(run_relay(key, client, delay, latencies.clone()));
     }
     // Each relay first reads every snapshot, at one page for each renewal.
-    sleep(START_DURATION + Duration::from_secs(30)).await;
+    sleep(START_DURATION + Duration::from_secs(40)).await;
     let (key, client) = create_relay();
     tasks.spawn(change_records(key, client, relay_count));
     sleep(Duration::from_secs(5)).await;
@@ -66,6 +88,7 @@ async fn run_relay(
     sleep(delay).await;
     let federation = client.get_federation().id;
     client.publish_descriptor(key.sign(federation, create_descriptor(&key, 1))).await?;
+    let evidence = Evidence::default();
     let renew_lease = async {
         let mut ticks = interval(Duration::from_secs(1));
         ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
@@ -74,10 +97,10 @@ async fn run_relay(
             let receipt = Receipt { relay: key.to_id(), boot_id: 1, durable_index };
             let update = ReceiptUpdate { receipt: key.sign(federation, receipt), expected: None };
             let start_time = Instant::now();
-            let renewal = client.renew_lease(Some(update)).await?;
+            let renewal = evidence.send_request(&client, RenewLease(Some(update))).await?;
             latencies.lock().push(start_time.elapsed());
             ensure!(renewal.lease_ms.is_some() && renewal.receipt == Some(update.receipt));
-            client.execute_request(ReadReceipts).await?;
+            evidence.send_request(&client, ReadReceipts).await?;
         }
         Ok(())
     };
@@ -89,7 +112,8 @@ async fn run_relay(
         loop {
             for change in feed.next_changes().await.changes {
                 if let Change::Relay(relay) = change {
-                    ensure!(client.read_relay(relay, Consistency::Linearizable).await?.is_some());
+                    let request = ReadRelay { relay, consistency: Consistency::Linearizable };
+                    ensure!(evidence.send_request(&client, request).await?.is_some());
                 }
             }
         }
