@@ -5,14 +5,21 @@
 //! relay that holds the release. A relay is *continuous* if it has excluded the first two since this
 //! term began, and its receipt excludes that it has learned of any lost decision. So a move between
 //! two continuous relays can commit or abort, whichever other relays are missing.
+//!
+//! During a repair, decisions are known to be lost. A report of the relay's routes then replaces its
+//! receipt, and the registers show the epoch that voids every earlier release.
 
-use vireo_protocol::directory::{AbortMoveTo, Admission, ExtendLease, OperationResult, Renewal};
+use vireo_protocol::directory::{
+    AbortMoveTo, Admission, ExtendLease, FinishEarlyReport, MAX_LISTED_RELAY_COUNT,
+    OperationResult, Renewal, UnreportedRelays,
+};
 use vireo_protocol::takeover::{TakeoverNotice, TakeoverPhase};
 use vireo_protocol::{InvalidSignature, RegisterOperation, RelayId, Verify};
 use vireo_state::ReadError;
 
 use crate::history::read_head;
-use crate::rows::REGISTERS;
+use crate::register_operations::StandbyMoves;
+use crate::rows::{EARLY_REPORTS, REGISTERS, RelayRow};
 use crate::{Caller, PreparedOperation, RELAY_CONTACT_TIMEOUT, RequestError, Transaction};
 
 impl Transaction<'_> {
@@ -32,11 +39,42 @@ impl Transaction<'_> {
             return Ok(None);
         }
         let renewal = self.renew_lease(caller, Some(request.update))?;
-        if request.has_all_receipts && renewal.receipt == Some(request.update.receipt) {
+        if (request.has_all_receipts || head.repair_stage.is_some())
+            && renewal.receipt == Some(request.update.receipt)
+        {
             self.leader.continuous_relays.insert(caller.relay, head.get_generation());
         }
         // A restored list of exports may be out of date.
         Ok(Some(Renewal { takeovers: TakeoverNotice::default(), ..renewal }))
+    }
+
+    /// Handles [`FinishEarlyReport`].
+    pub fn finish_early_report(
+        &mut self,
+        caller: RelayId,
+        FinishEarlyReport { generation }: FinishEarlyReport,
+    ) -> Result<bool, RequestError> {
+        let is_accepted = generation == read_head(self.state)?.get_generation()
+            && self.leader.continuous_relays.get(&caller) == Some(&generation);
+        if is_accepted {
+            EARLY_REPORTS.join(&caller.0).write(self.state, &generation);
+            self.record_decision()?;
+        }
+        Ok(is_accepted)
+    }
+
+    /// Returns what `caller` needs during a repair to end a fence from before it.
+    pub(crate) fn list_discontinuous_relays(
+        &mut self,
+        caller: RelayId,
+    ) -> Result<UnreportedRelays, ReadError> {
+        let mut relays = Vec::new();
+        for RelayRow { relay, .. } in self.list_relay_rows()? {
+            relays.extend((!self.is_continuous(relay)?).then_some(relay));
+        }
+        relays.truncate(MAX_LISTED_RELAY_COUNT);
+        let epoch = self.read_takeover(caller)?.epoch;
+        Ok(UnreportedRelays { epoch: self.compute_repair_epoch(epoch)?, relays })
     }
 
     /// Like [`Self::apply_operations`], but refuses each that a lost decision could contradict.
@@ -73,26 +111,36 @@ impl Transaction<'_> {
         destination: Option<RelayId>,
     ) -> Result<OperationResult, ReadError> {
         let register = REGISTERS.join(&prepared.operation.account().0).read(self.state)?;
-        let other_relay = match *prepared.operation {
-            // A dishonest former home may still hold a standby route. An abort ends that fence.
-            RegisterOperation::CommitMove { route, .. } if route.standby => None,
-            RegisterOperation::Read(_) | RegisterOperation::CommitMove { .. } => Some(caller),
-            RegisterOperation::AbortMove { .. } => destination,
-            _ => None,
+        let home = register.map(|register| register.route.home);
+        let is_repairing = read_head(self.state)?.repair_stage.is_some();
+        let relays = match *prepared.operation {
+            RegisterOperation::Read(_) | RegisterOperation::CommitMove { .. } => {
+                [home, Some(caller)]
+            }
+            // A missing relay has the account only if that has signed another first route.
+            RegisterOperation::Create(_) => [home.or(Some(caller)); 2],
+            // It matches only a fence of this generation, whose commit the register would show.
+            RegisterOperation::AbortMove { .. } if is_repairing => [home; 2],
+            RegisterOperation::AbortMove { .. } => [home, destination],
+            _ => [None; 2],
         };
-        for relay in [Some(caller), register.map(|register| register.route.home), other_relay] {
+        for relay in relays.into_iter().chain([Some(caller)]) {
             if !relay.map_or(Ok(false), |relay| self.is_continuous(relay))? {
                 return Ok(Err(RequestError::Unconfirmed.into()));
             }
         }
-        self.apply_operation(caller, prepared)
+        // A dishonest former home may still hold a standby route.
+        self.apply_operation(caller, prepared, StandbyMoves::Refused)
     }
 
-    /// A repair shows that decisions are lost, so it ends the continuity of all relays.
     fn is_continuous(&mut self, relay: RelayId) -> Result<bool, ReadError> {
         let head = read_head(self.state)?;
-        Ok(head.repair_stage.is_none()
-            && self.leader.continuous_relays.get(&relay) == Some(&head.get_generation())
+        let generation = head.get_generation();
+        let has_reported = head.repair_stage.is_none()
+            || EARLY_REPORTS.join(&relay.0).read(self.state)? == Some(generation)
+            || !self.is_report_missing(relay)?;
+        Ok(has_reported
+            && self.leader.continuous_relays.get(&relay) == Some(&generation)
             && self.get_admission(relay)? == Some(Admission::Admitted)
             && self.read_takeover(relay)?.exporter.is_none())
     }

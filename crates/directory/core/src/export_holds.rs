@@ -122,6 +122,9 @@ impl Transaction<'_> {
         &mut self,
         caller: RelayId,
     ) -> Result<UnreportedRelays, ReadError> {
+        if read_head(self.state)?.repair_stage.is_some() {
+            return self.list_discontinuous_relays(caller);
+        }
         let skipped_relays = read_skipped_relays(self.state)?.unwrap_or_default();
         let (mut relays, mut reported_relays, mut has_deferral) = (Vec::new(), Vec::new(), false);
         for row in self.list_relay_rows()?.into_iter().filter(|row| row.relay != caller) {

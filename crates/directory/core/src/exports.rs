@@ -6,6 +6,7 @@ use vireo_protocol::takeover::{
 };
 use vireo_protocol::{RegisterOperation, RelayId, Verify};
 
+use crate::register_operations::StandbyMoves;
 use crate::rows::{DEPOSITS, RECEIPTS};
 use crate::{RequestError, Transaction};
 
@@ -76,7 +77,11 @@ impl Transaction<'_> {
                 _ => RegisterOperation::Read(operation.account()),
             };
             let operation = operation.verify(self.leader.config.federation)?;
-            results.push(self.apply_operation(id.relay, operation.into())?);
+            results.push(self.apply_operation(
+                id.relay,
+                operation.into(),
+                StandbyMoves::Allowed,
+            )?);
         }
         Ok(results)
     }

@@ -8,7 +8,7 @@ use vireo_protocol::{
 use vireo_state::ReadError;
 
 use crate::rows::{REGISTERS, RegisterRow};
-use crate::{RegisterConditions, RequestError, Transaction, apply_register_operation};
+use crate::{RegisterConditions, RequestError, Transaction, apply_register_operation, read_repair};
 
 /// An operation whose cryptography is done.
 pub struct PreparedOperation {
@@ -21,6 +21,13 @@ impl From<Verified<RegisterOperation>> for PreparedOperation {
     fn from(operation: Verified<RegisterOperation>) -> Self {
         Self { operation, committed_route: None }
     }
+}
+
+/// Whether a move that no user has requested can commit. A refusal voids its release.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum StandbyMoves {
+    Allowed,
+    Refused,
 }
 
 /// Verifies `operations` and signs their routes. This is most of their cost, and needs no lock.
@@ -56,7 +63,7 @@ impl Transaction<'_> {
         let mut results = Vec::with_capacity(operations.len());
         for operation in operations {
             results.push(match operation {
-                Ok(operation) => self.apply_operation(caller, operation)?,
+                Ok(operation) => self.apply_operation(caller, operation, StandbyMoves::Allowed)?,
                 Err(error) => Err(error.into()),
             });
         }
@@ -67,6 +74,7 @@ impl Transaction<'_> {
         &mut self,
         caller: RelayId,
         prepared: PreparedOperation,
+        standby_moves: StandbyMoves,
     ) -> Result<OperationResult, ReadError> {
         let PreparedOperation { operation, committed_route } = prepared;
         let account = operation.account();
@@ -78,8 +86,8 @@ impl Transaction<'_> {
                 self.set_unknown_departures(register.route.home, true)?;
             }
             (RegisterOperation::CommitMove { route, .. }, Some(register)) if route.standby => {
-                conditions.is_home_closing =
-                    register.exporter.is_some() || self.is_closing(register.route.home)?;
+                conditions.is_home_closing = standby_moves == StandbyMoves::Allowed
+                    && (register.exporter.is_some() || self.is_closing(register.route.home)?);
                 conditions.is_caller_closing = self.is_closing(caller)?;
             }
             _ => {}
@@ -133,7 +141,10 @@ impl Transaction<'_> {
     }
 
     fn complete_register(&mut self, row: RegisterRow) -> Result<Register, ReadError> {
-        let takeover = self.read_takeover(row.route.home)?;
+        let mut takeover = self.read_takeover(row.route.home)?;
+        if read_repair(self.state)?.is_some() {
+            takeover.epoch = self.compute_repair_epoch(takeover.epoch)?;
+        }
         Ok(row.into_register(&takeover))
     }
 }

@@ -50,6 +50,7 @@ pub fn check_request(source: &mut impl RowSource, request: &Request) -> Result<(
                 | Request::ListSkippedRelays(_)
         );
     let is_allowed = !request.needs_current_history()
+        || matches!(request, Request::ListUnreportedRelays(_))
         || (report.stage == RepairStage::Routes
             && (is_needed_for_start || matches!(request, Request::RecordDeviceList(_))));
     is_allowed.then_some(()).ok_or(RequestError::Repairing)
@@ -285,6 +286,14 @@ impl Transaction<'_> {
                 || self.read_takeover(home)?.exporter == Some(caller)))
     }
 
+    /// Returns the epoch with which a repair replaces a relay's `epoch`.
+    pub(crate) fn compute_repair_epoch(&mut self, epoch: u32) -> Result<u32, ReadError> {
+        // Both bounds exceed the epochs that were in use without being in a reported snapshot.
+        let generation_epoch = read_head(self.state)?.get_generation() * EPOCHS_PER_GENERATION;
+        let next_epoch = (epoch / REPAIR_EPOCH_STEP + 2).saturating_mul(REPAIR_EPOCH_STEP);
+        Ok(next_epoch.max(generation_epoch.try_into().unwrap_or(u32::MAX)))
+    }
+
     /// Voids every release of the accounts of `relay`, because an `AbortMove` may be lost. The
     /// relay gets no lease until it has compared its accounts with their registers, as after a
     /// takeover. Its exporter, if it has one, starts again: the new epoch also voids an import
@@ -296,10 +305,7 @@ impl Transaction<'_> {
         {
             UNKNOWN_DEPARTURES.join(&relay.0).write(self.state, &0);
         }
-        // Both bounds exceed the epochs that were in use without being in a reported snapshot.
-        let generation_epoch = read_head(self.state)?.get_generation() * EPOCHS_PER_GENERATION;
-        let next_epoch = (takeover.epoch / REPAIR_EPOCH_STEP + 2).saturating_mul(REPAIR_EPOCH_STEP);
-        takeover.epoch = next_epoch.max(generation_epoch.try_into().unwrap_or(u32::MAX));
+        takeover.epoch = self.compute_repair_epoch(takeover.epoch)?;
         takeover.silence_ms = 0;
         if let Some(exporter) = takeover.exporter {
             let has_exporter_left = self.get_admission(exporter)? != Some(Admission::Admitted)

@@ -53,6 +53,7 @@ pub(crate) const EVIDENCE_GENERATION: Key<u64> = Key::new(prefixes::EVIDENCE_GEN
 pub(crate) const SKIPPED_RELAYS: Key<Vec<RelayId>> = Key::new(prefixes::SKIPPED_RELAYS);
 pub(crate) const DEFERRED_ROUTES: Key<(u64, CommittedRoute)> = Key::new(prefixes::DEFERRED_ROUTES);
 pub(crate) const SILENT_RELAYS: Key<()> = Key::new(prefixes::SILENT_RELAYS);
+pub(crate) const EARLY_REPORTS: Key<u64> = Key::new(prefixes::EARLY_REPORTS);
 pub(crate) const AUDIT_LOG: Key<AuditEntry> = Key::new(prefixes::AUDIT_LOG);
 pub(crate) const AUDIT_SEQUENCE: Key<u64> = Key::new(prefixes::AUDIT_SEQUENCE);
 pub(crate) const AUDITED_NODES: Key<BTreeSet<String>> = Key::new(prefixes::AUDITED_NODES);

@@ -192,6 +192,17 @@ impl Service {
         self.run_on_leader(Lazy, move |transaction| transaction.extend_lease(caller, request)).await
     }
 
+    pub async fn finish_early_report(
+        &self,
+        caller: Caller,
+        request: FinishEarlyReport,
+    ) -> Result<bool, ApiError> {
+        self.run_on_leader(Immediate, move |transaction| {
+            transaction.finish_early_report(caller.relay, request)
+        })
+        .await
+    }
+
     pub async fn abort_move_to(
         &self,
         caller: Caller,

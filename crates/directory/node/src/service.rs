@@ -178,6 +178,7 @@ impl Service {
             ListMissingWitnesses => list_missing_witnesses,
             ConfirmHistory => confirm_history,
             ExtendLease => extend_lease,
+            FinishEarlyReport => finish_early_report,
             ReadAuditLog => read_audit_log,
             AbortMoveTo => abort_move_to,
             WriteBackup => write_backup,

@@ -4,6 +4,7 @@
 //! The evidence is in files beside the store, because a start needs the directory before it can
 //! restore the store, and because a graceful stop changes the mirror register after its last commit.
 
+use std::convert::Infallible;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
@@ -175,8 +176,12 @@ impl Relay {
         let mut requests = self.evidence.witness.subscribe_requested_report();
         let mut finished_report = None;
         loop {
-            let request = requests.wait_for(|report| *report > finished_report).await;
-            let report = request.ok().and_then(|report| *report).expect("the witness is alive");
+            let report = tokio::select! {
+                request = requests.wait_for(|report| *report > finished_report) => {
+                    request.ok().and_then(|report| *report).expect("the witness is alive")
+                }
+                never = self.report_routes_early(finished_report) => match never {},
+            };
             // A report of routes waits for a commit, which may need the directory.
             let result = tokio::select! {
                 result = self.send_report(report) => result,
@@ -193,6 +198,26 @@ impl Relay {
                 }
             }
         }
+    }
+
+    /// Lets the directory decide about this relay's accounts while the first stage of a repair waits
+    /// for others. It is not worth a second scan if the next stage begins soon.
+    async fn report_routes_early(&self, finished_report: Option<ReportId>) -> Infallible {
+        if let Some(ReportId { generation, stage: RepairStage::Snapshots }) = finished_report {
+            let (mut has_sent_routes, mut delay) = (false, EARLY_REPORT_DELAY);
+            loop {
+                sleep(std::mem::replace(&mut delay, REPORT_RETRY_DELAY)).await;
+                let Ok(leader) = self.get_serving_leader() else { continue };
+                has_sent_routes = has_sent_routes
+                    || report_routes(&LeaderDrainHost(&leader), &self.directory).await.is_ok();
+                let request = FinishEarlyReport { generation };
+                if has_sent_routes && self.directory.execute_request(request).await.unwrap_or(false)
+                {
+                    break;
+                }
+            }
+        }
+        std::future::pending().await
     }
 
     async fn send_report(&self, report: ReportId) -> anyhow::Result<()> {
@@ -346,6 +371,8 @@ pub(crate) async fn send_routes(
     try_join_all(calls).await.map(drop)
 }
 
+/// The first stage ends within this time unless a relay is missing.
+const EARLY_REPORT_DELAY: Duration = Duration::from_secs(4);
 const MAX_CONCURRENT_LIST_COUNT: usize = 64;
 const MAX_LIST_ATTEMPT_COUNT: usize = 4;
 /// The directory stores one list of an account in this time.

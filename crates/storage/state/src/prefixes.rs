@@ -148,6 +148,8 @@ pub mod directory {
         WITHDRAWN_BOOTS = Queues, *b"w";
         /// By relay id: the receipt that caused the last withdrawal of boots.
         ROLLBACK_EVIDENCE = Queues, *b"W";
+        /// By relay id: the generation of the last repair to whose first stage it has sent its routes.
+        EARLY_REPORTS = Queues, *b"P";
         /// By big-endian sequence number, from 1.
         AUDIT_LOG = Queues, *b"j";
         /// One row: the highest sequence number of [`AUDIT_LOG`].

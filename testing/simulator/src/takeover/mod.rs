@@ -11,6 +11,7 @@ mod elections;
 mod late_changes;
 mod lost_rows;
 mod repair;
+mod repair_with_missing_relay;
 mod revoked_relay;
 mod skipped_home;
 mod stopped_destination;

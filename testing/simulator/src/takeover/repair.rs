@@ -96,6 +96,12 @@ pub enum RepairCondition {
     ContinuousDestination,
     /// It decides the moves between continuous relays.
     DecideContinuousMoves,
+    /// During a repair, a relay is continuous only once it has reported its routes.
+    ReportRoutesEarly,
+    /// A fence from before the repair ends during it only if its destination is continuous.
+    HoldFencesDuringRepair,
+    /// A repair decides about the accounts of continuous relays.
+    DecideDuringRepair,
 }
 
 /// Runs the walk of `seed`, completes any repair, and checks that every account is served with all
@@ -126,6 +132,7 @@ pub fn run_repair_seed(seed: u64, without: Option<RepairCondition>) -> Result<()
     super::late_changes::run_seed(seed, without)?;
     super::lost_rows::run_seed(seed, without)?;
     super::unconfirmed_history::run_seed(seed, without)?;
+    super::repair_with_missing_relay::run_seed(seed, without)?;
     super::disk_copies::run_seed(seed, without)
 }
 
@@ -393,6 +400,9 @@ impl World {
         let answer =
             self.run_transaction(|transaction| Ok(transaction.list_unreported_relays(relay)?));
         let mut answer = answer.expect(READABLE);
+        if self.omits(RepairCondition::HoldFencesDuringRepair) && self.is_repairing() {
+            answer.relays.clear();
+        }
         answer.relays.retain(|&relay| {
             get_relay_index(relay) != HOSTILE && !self.omits(RepairCondition::HoldFences)
         });
@@ -444,7 +454,7 @@ impl World {
         Some(())
     }
 
-    fn check_repair(&mut self) -> Result<(), String> {
+    pub(super) fn check_repair(&mut self) -> Result<(), String> {
         let is_repairing = self.is_repairing();
         if std::mem::replace(&mut self.repair.was_repairing, is_repairing) && !is_repairing {
             self.repair.unrepaired_count -= 1;
@@ -480,7 +490,7 @@ impl World {
         Ok(())
     }
 
-    fn complete_repair(&mut self) -> Result<(), String> {
+    pub(super) fn complete_repair(&mut self) -> Result<(), String> {
         for _round in 0..4 {
             if self.is_repairing() {
                 self.restart_relay(0);

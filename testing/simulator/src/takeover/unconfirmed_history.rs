@@ -133,7 +133,7 @@ impl World {
     }
 
     /// Runs a walk without restarts of relay 0, in which time passes at a random rate.
-    fn run_walk(&mut self) -> Result<(), String> {
+    pub(super) fn run_walk(&mut self) -> Result<(), String> {
         let weights = ACTION_WEIGHTS.map(|(action, weight)| match action {
             Action::StopRenewals | Action::StallMirror | Action::StartExport => (action, 0),
             _ => (action, weight << self.random.random_range(0..4)),

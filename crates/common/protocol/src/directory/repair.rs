@@ -252,6 +252,14 @@ pub struct ExtendLease {
     pub has_all_receipts: bool,
 }
 
+/// From a relay that has sent its snapshots and then its routes while the first stage of a repair
+/// waits for others. Answered with false unless the directory has just extended its lease.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct FinishEarlyReport {
+    /// The generation of the repair.
+    pub generation: u64,
+}
+
 /// From a home, if the directory refuses an `AbortMove` because decisions may be lost: the same
 /// operation, with the only relay that can have committed the move.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

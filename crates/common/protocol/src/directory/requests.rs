@@ -119,6 +119,7 @@ define_requests! {
     ExtendLease -> Option<Renewal>,
     AbortMoveTo -> OperationResult,
     ReadAuditLog -> Vec<AuditEntry>,
+    FinishEarlyReport -> bool,
 }
 
 impl Request {
@@ -136,6 +137,7 @@ impl Request {
                     | Self::ListMissingWitnesses(_)
                     | Self::ConfirmHistory(_)
                     | Self::ReadAuditLog(_)
+                    | Self::FinishEarlyReport(_)
                     | Self::ExtendLease(_)
                     | Self::AbortMoveTo(_)
                     | Self::RemoveMember(_)
