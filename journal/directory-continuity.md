@@ -24,3 +24,19 @@ The witnesses now stay fixed while decisions are suspended.
 No design can avoid that: promise 5 requires the first start to decide with two relays, and nobody else knows what it decided.
 
 **Checks.** `vireo-sim directory-repairs` restarts from current and old disks, with five mutants. `directory-restart-blocks-moves` runs the case on real processes.
+
+## During a repair
+
+A repair waited for every relay, and refused everything meanwhile. The same continuity applies, but decisions are known to be lost, so a receipt proves nothing. Two things replace it.
+The relay reports its routes in the first stage already. And the registers show, without storing it, the epoch with which the repair will void all earlier releases. Storing it early was
+rejected: a raised epoch would outrank a takeover in a snapshot that arrives later.
+
+The first run on real processes still registered nobody: an invite-only relay looked the account up first, to spare it the invite, and that lookup waits. It now redeems the invite without it.
+
+| Option for `--skip-missing` | Result |
+|---|---|
+| Skip automatically | Makes its risks, such as an erased relay that starts without its missing mirror, the default. Rejected. |
+| Remove it | A relay that loses its lease or its mirror during a repair needs the first stage to end, and so does the takeover of the missing relay itself. Without a skip, one absent operator would block both for good. |
+| Keep it as the last resort | Chosen for now. Removing it needs starts, switches and takeovers during the first stage, and those need most of the holds that skipping has. |
+
+A standby move is refused in both states, by voiding its release, because a dishonest former home can hold a standby route that the user never used.

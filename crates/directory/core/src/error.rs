@@ -55,7 +55,7 @@ pub enum RequestError {
     #[error("the descriptor names {named}, but the caller is {caller}")]
     ForeignDescriptor { named: RelayId, caller: RelayId },
     #[error(
-        "the directory was restored from older data, and decides nothing until the relays have \
+        "the directory was restored from older data, and this request waits until the relays have \
          repaired it; its operator can run `vireo directory repair`"
     )]
     Repairing,

@@ -20,6 +20,7 @@ mod reachability;
 mod repair;
 mod server;
 mod service;
+mod signed_evidence;
 mod takeover;
 
 pub use config::{DirectoryConfig, validate_duration};

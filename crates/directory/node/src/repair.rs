@@ -10,7 +10,7 @@ use tokio::time::{Instant, sleep};
 use vireo_directory_core::{
     Caller, RELAY_CONTACT_TIMEOUT, RequestError, Transaction, check_request, is_rollback_evidence,
     queries, read_receipt, read_receipt_page, read_repair, read_requested_report,
-    read_skipped_relays, read_snapshot_sequence, read_snapshots,
+    read_skipped_relays, read_snapshot_sequence,
 };
 use vireo_protocol::directory::*;
 use vireo_protocol::{ApiError, ErrorCode, RelayId, Signed, Verify, decode, encode};
@@ -20,14 +20,15 @@ use vireo_storage::{Reader, read_checked_file, write_checked_file};
 
 use crate::leader::LeaderHandle;
 use crate::service::{Service, convert_request_error, create_unavailable_error, run_work};
+use crate::signed_evidence::SignedEvidence;
 
-/// What this process knows about the evidence that relays hold. Each map has at most one entry for
+/// What this process knows about the evidence that relays hold. `renewals` has at most one entry for
 /// each relay that the directory has admitted.
 #[derive(Default)]
 pub(crate) struct Witnesses {
     /// The time of each relay's last lease renewal, and the highest snapshot that it then held.
     renewals: Mutex<HashMap<RelayId, (Instant, u64)>>,
-    signed_snapshots: Mutex<HashMap<RelayId, Signed<RelaySnapshot>>>,
+    evidence: SignedEvidence,
 }
 
 /// Keeps the fact of a forced bootstrap beyond its request, which the replica deletes.
@@ -73,7 +74,10 @@ impl Service {
             match report {
                 _ if report == logged_report => {}
                 Some(ReportId { stage, .. }) => {
-                    tracing::error!(?stage, "{}", RequestError::Repairing)
+                    tracing::error!(
+                        ?stage,
+                        "the directory was restored from older data, and waits until the relays have repaired it; its operator can run `vireo directory repair`"
+                    )
                 }
                 None => tracing::warn!("the directory is repaired"),
             }
@@ -144,7 +148,9 @@ impl Service {
         };
         let (after, mut snapshots) = (checked.snapshot_sequence, Vec::new());
         if needs_snapshots && result.is_ok() && self.is_federation_member(caller.relay.0) {
-            snapshots = self.read_applied(|reader| read_snapshots(reader, federation, after))?;
+            snapshots = self.read_applied(|reader| {
+                self.witnesses.evidence.read_snapshots(&self.key, reader, after)
+            })?;
         }
         if is_renewal && result.is_ok() {
             self.witnesses.renewals.lock().insert(caller.relay, (Instant::now(), after));
@@ -157,8 +163,8 @@ impl Service {
         };
         Ok(CheckedResponse {
             result: encode(&result).into(),
-            receipt: is_new.then(|| self.key.sign(federation, receipt)),
-            snapshots: snapshots.into_iter().map(|item| self.sign_snapshot(item)).collect(),
+            receipt: is_new.then(|| self.witnesses.evidence.sign_receipt(&self.key, receipt)),
+            snapshots,
             requested_report: self
                 .read_applied(|reader| read_requested_report(reader, caller.relay))?,
         })
@@ -384,15 +390,6 @@ impl Service {
             let detail = format!("the backup failed: {error}{}", cause.unwrap_or_default());
             ApiError::new(ErrorCode::InvalidRequest, detail)
         })
-    }
-
-    /// Signs each snapshot once, although every relay reads it.
-    fn sign_snapshot(&self, snapshot: RelaySnapshot) -> Signed<RelaySnapshot> {
-        let mut cache = self.witnesses.signed_snapshots.lock();
-        let cached = cache.remove(&snapshot.relay).filter(|cached| cached.record == snapshot);
-        let signed = cached.unwrap_or_else(|| self.key.sign(snapshot.federation, snapshot));
-        cache.insert(signed.relay, signed.clone());
-        signed
     }
 
     pub fn read_applied<T, E: Into<RequestError>>(

@@ -116,6 +116,12 @@ impl Relay {
                 () = changed_relays.gap_found.notified() => self.reload_descriptors().await,
             }
             let ids = std::mem::take(&mut *changed_relays.ids.lock());
+            // A repair changes every relay, and all relays would ask the leader for each.
+            if ids.len() > MAX_SINGLE_READ_COUNT {
+                self.reload_descriptors().await;
+                ids.into_iter().for_each(|id| self.disconnect_if_removed(id));
+                continue;
+            }
             for id in ids {
                 self.refresh_descriptor(id).await;
             }
@@ -163,5 +169,6 @@ impl Relay {
     }
 }
 
+const MAX_SINGLE_READ_COUNT: usize = 64;
 const DESCRIPTOR_RETRY_DELAY: Duration = Duration::from_secs(5);
 const MEMBERSHIP_CHECK_INTERVAL: Duration = Duration::from_millis(250);

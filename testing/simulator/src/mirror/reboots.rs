@@ -1,10 +1,10 @@
 //! Reboots of a writer or a mirror, after which a segment continues without the directory.
 //!
-//! The model assumes that no disk comes back from before a seal or a proposal in the same reboot.
-//! The other relays' snapshots expose that, and `docs/restarts.md` states when they do not.
+//! The model assumes that a disk from before a seal or a proposal also lacks a commit. Otherwise
+//! the other relays' snapshots expose that, and `docs/restarts.md` states when they do not.
 
-use vireo_mirror_rules::{LocalLog, Mirror};
-use vireo_protocol::mirror::Reopening;
+use vireo_mirror_rules::{Catalog, LocalLog, Mirror};
+use vireo_protocol::mirror::{Reopening, SegmentId};
 
 use super::Condition;
 use super::world::{Disk, LocalDisk, RELAY, World, create_handle, get_node_index};
@@ -52,8 +52,28 @@ impl World {
     /// Restarts `mirror` with its list of unsealed segments instead of a restart record.
     pub fn reboot_mirror(&mut self, mirror: usize, has_old_disk: bool) -> Option<()> {
         let mut unsealed = self.mirrors[mirror].rules.list_unsealed_segments();
+        // An old disk that lacks commits may also lack their seal.
+        let node = &self.mirrors[mirror];
+        let is_outdated = |id: SegmentId| {
+            let get_tail = |catalog: &Catalog| {
+                let summaries = catalog.list_segments(RELAY);
+                summaries.iter().find(|summary| summary.id == id).and_then(|summary| summary.tail)
+            };
+            let transmission = &self.transmissions[id.0 as usize];
+            let slot =
+                transmission.segment.mirrors.iter().position(|slot| get_node_index(slot) == mirror);
+            let synced = slot.and_then(|slot| {
+                transmission.entries[..transmission.acknowledged_counts[slot]].last()
+            });
+            let old_index = get_tail(&node.snapshot).unwrap_or(transmission.segment.base).index;
+            has_old_disk
+                && synced.is_some_and(|entry| {
+                    entry.tail.index > old_index.max(transmission.segment.base.index)
+                })
+        };
+        let ignores_seals = self.lacks(Condition::ReopenOnlyUnsealed);
         for transmission in
-            self.transmissions.iter().filter(|_| self.lacks(Condition::ReopenOnlyUnsealed))
+            self.transmissions.iter().filter(|item| ignores_seals || is_outdated(item.segment.id))
         {
             let slots =
                 transmission.segment.mirrors.iter().filter(|slot| get_node_index(slot) == mirror);

@@ -7,6 +7,7 @@ use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
 use rand_xoshiro::Xoshiro256PlusPlus;
 use vireo_core::AccountState;
+use vireo_directory_core::queries;
 use vireo_protocol::directory::{AbortMoveTo, ExtendLease};
 use vireo_protocol::{Register, RegisterOperation, Verified};
 
@@ -88,7 +89,8 @@ impl World {
         let is_reachable = index < RELAY_COUNT && !self.repair.is_cut_off[index];
         (is_reachable && !self.omits(RepairCondition::DecideContinuousMoves)).then_some(())?;
         let (caller, account) = (create_relay_id(index), operation.account());
-        let home = get_relay_index(self.read_register(account).route.home);
+        let route = queries::read_routes(&mut self.directory_state, &[account]).expect(READABLE)[0];
+        let home = route.map_or(index, |route| get_relay_index(route.home));
         if self.omits(RepairCondition::ContinuousHome)
             || (self.omits(RepairCondition::CommitBeforeExtension)
                 && !self.repair.is_cut_off[home]

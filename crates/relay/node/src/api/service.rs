@@ -179,8 +179,20 @@ impl Service {
         }
         // Verified here too, so that a forged request consumes no invite.
         placement.verify(self.federation)?;
-        if let Some(current) =
-            self.admission_lookups.run_lookup(self.directory.look_up_route(route.account)).await?
+        let look_up_route = async {
+            match self.directory.look_up_route(route.account).await {
+                // The route only spares the invite, and the directory may decide without showing it.
+                Err(error)
+                    if error.is_unconfirmed()
+                        && invite.is_some()
+                        && policy == AdmissionPolicy::Invite =>
+                {
+                    Ok(None)
+                }
+                result => result,
+            }
+        };
+        if let Some(current) = self.admission_lookups.run_lookup(look_up_route).await?
             && (current.home == self.relay
                 || self.admission.moves_from.contains(&current.home)
                 || (policy == AdmissionPolicy::Invite
