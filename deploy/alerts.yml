@@ -20,13 +20,13 @@ groups:
         for: 2m
         labels: { severity: critical }
         annotations:
-          summary: The directory has restarted and decides nothing. Run `vireo directory repair`.
+          summary: The directory has restarted and waits for relays. Run `vireo directory repair`.
       - alert: VireoDirectoryRepairing
         expr: vireo_directory_repairing == 1
         for: 2m
         labels: { severity: critical }
         annotations:
-          summary: The directory is being repaired and decides nothing. Run `vireo directory repair`.
+          summary: The directory is being repaired. Run `vireo directory repair`.
       - alert: VireoRelayNotServing
         expr: max by (job) (vireo_serving) == 0
         for: 2m

@@ -1,4 +1,4 @@
-//! A process that restarts on a running machine needs no directory.
+//! A restart needs no directory if its machine, or another that knows its lease, has kept running.
 
 use std::fs;
 use std::time::Duration;
@@ -11,7 +11,7 @@ use crate::support::{BINARY, TIMEOUT, TestFederation, run_cases, wait_until};
 
 /// More than twice the time after which a start continues without the directory.
 const OBSERVATION_PERIOD: Duration = Duration::from_secs(5);
-const RESUMPTION_MESSAGE: &str = "continuing from the previous process";
+const RESUMPTION_MESSAGE: &str = "the directory does not answer; continuing";
 
 #[tokio::test]
 async fn relays_that_mirror_each_other_restart_during_a_directory_outage() {
@@ -42,8 +42,28 @@ async fn relays_that_mirror_each_other_restart_during_a_directory_outage() {
     assert_eq!(bob.read_texts().await, ["before", "crash", "stop", "first contact"]);
 }
 
+#[tokio::test]
+async fn relays_that_mirror_each_other_lose_power_in_turn_during_a_directory_outage() {
+    let federation = start_protected_relays().await;
+    let (alice, bob) = (federation.create_account(0).await, federation.create_account(1).await);
+    alice.deliver_text(bob.id, "before").await;
+    let outage = federation.inject_fault(Fault::ProcessKill, &[Target::Directory]).await.unwrap();
+    for (index, text) in [(1, "first"), (0, "second"), (1, "third")] {
+        // The relay leaves a note with a mirror that has just rebooted within this time.
+        tokio::time::sleep(OBSERVATION_PERIOD).await;
+        let power_loss = federation.inject_relay_fault(Fault::PowerLoss, index).await;
+        federation.remove_fault(power_loss).await.unwrap();
+        alice.deliver_text(bob.id, text).await;
+    }
+
+    // The mirrors hold what the resumed writers have confirmed.
+    federation.remove_fault(outage).await.unwrap();
+    federation.restart_relay(Fault::DiskErase, 1).await;
+    assert_eq!(bob.read_texts().await, ["before", "first", "second", "third"]);
+}
+
 #[test]
-fn old_disk_and_rebooted_machine_wait_for_the_directory() {
+fn old_disk_and_relay_that_reboots_with_its_mirror_wait_for_the_directory() {
     let run_case = async |fault| {
         let federation = start_protected_relays().await;
         let account = federation.create_account(0).await;
@@ -55,7 +75,13 @@ fn old_disk_and_rebooted_machine_wait_for_the_directory() {
         account.send_text(account.id, "saved").await;
         drop(account);
 
-        federation.remove_fault(federation.inject_relay_fault(fault, 0).await).await.unwrap();
+        let has_rebooted = fault == Fault::PowerLoss;
+        let fault = federation.inject_relay_fault(fault, 0).await;
+        if has_rebooted {
+            let power_loss = federation.inject_relay_fault(Fault::PowerLoss, 1).await;
+            federation.remove_fault(power_loss).await.unwrap();
+        }
+        federation.remove_fault(fault).await.unwrap();
         tokio::time::sleep(OBSERVATION_PERIOD).await;
         let node = federation.get_node(0);
         wait_until(async || node.fetch_metrics().await.is_ok()).await;

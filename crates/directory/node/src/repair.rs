@@ -108,6 +108,10 @@ impl Service {
         }
         if request.needs_current_history() {
             self.get_leader()?;
+            // A tool with a relay's key has no receipt, like a relay that has lost its disk.
+            if matches!(request, Request::RenewLease(_) | Request::MirrorOperation(_)) {
+                self.record_witness_request(caller.relay, false);
+            }
             self.admit_request(&request).await?;
         }
         self.dispatch_request(caller, request).await
