@@ -4,11 +4,11 @@ use rand::Rng;
 use vireo_core::AccountState;
 use vireo_protocol::{
     AccountId, AccountRequest, AccountResponse, Cursor, Event, MessageKey, MessageStatus,
-    ReadTimeline,
+    ReadTimeline, RegisterOperation,
 };
 
 use super::repair::RepairCondition;
-use super::world::{ACCOUNT_COUNT, EXPORT, RELAY_COUNT, World};
+use super::world::{ACCOUNT_COUNT, EXPORT, Packet, RELAY_COUNT, World};
 use crate::fixtures::{create_account_id, create_relay_id, get_relay_index};
 
 impl World {
@@ -74,6 +74,13 @@ impl World {
         self.commit_departures(EXPORT);
         for account in (0..ACCOUNT_COUNT).map(create_account_id) {
             let (summary, relay) = (self.nodes[EXPORT].summarize_account(account), 1 + second % 2);
+            // Like the exporter's scan, which resumes each arrival with a read of its register.
+            if summary.as_ref().is_some_and(|summary| summary.state == AccountState::Arriving) {
+                let (term, export) =
+                    (self.terms[EXPORT], self.sealed_copy.as_ref().map(|copy| copy.0));
+                let operation = RegisterOperation::Read(account);
+                self.packets.push(Packet::Operation { node: EXPORT, term, export, operation });
+            }
             if summary.is_some_and(|summary| summary.standby_preferences.is_some()) {
                 self.offer_account(account, relay);
             } else if self.read_register(account).route.home == create_relay_id(0) {
