@@ -52,6 +52,11 @@ time; [docs/](../docs/) describes the current one.
 
 - [Directory repair](directory-repair.md)
 - [The directory](directory.md)
+- [The directory's clocks](directory-clocks.md)
+- [The directory leader's cost](directory-leader-cost.md)
+- [Limiting one directory operator](directory-administration.md)
+- [Deciding while the directory may lack decisions](directory-continuity.md)
+- [Reboots during a directory outage](reboots-without-the-directory.md)
 - [Leases, claims and rollback detection](leases-and-receipts.md)
 - [A device that asked only followers](outdated-descriptors.md)
 
