@@ -85,11 +85,15 @@ pub(crate) fn start_server_config() -> ConfigBuilder<ServerConfig, WantsVerifier
 
 #[allow(deprecated, reason = "ring has no post-quantum key exchange, but is simpler to build")]
 pub(crate) static PROVIDER: LazyLock<Arc<CryptoProvider>> = LazyLock::new(|| {
-    use rustls::crypto::ring::{default_provider, kx_group};
+    use rustls::crypto::ring::{cipher_suite, default_provider, kx_group};
     // A rustls server chooses P-384 whenever both sides list it, in any order. That costs an extra
     // round trip and most of a handshake's CPU time.
     let kx_groups = vec![kx_group::X25519, kx_group::SECP256R1];
-    Arc::new(CryptoProvider { kx_groups, ..default_provider() })
+    let mut provider = CryptoProvider { kx_groups, ..default_provider() };
+    // The default, AES-256, comes with SHA-384, for which processors have no instructions. That is
+    // a tenth of a login's CPU time, and the key exchange has the strength of 128 bits anyway.
+    provider.cipher_suites.sort_by_key(|&suite| suite != cipher_suite::TLS13_AES_128_GCM_SHA256);
+    Arc::new(provider)
 });
 
 /// The DER that precedes the seed in an Ed25519 `PrivateKeyInfo` (RFC 8410, section 7).
