@@ -84,12 +84,12 @@ where
 }
 
 /// Makes `stream` register with the runtime that polls it, so that its events wake no other thread.
-/// One task must both read and write it.
+/// It must belong to the calling thread's runtime, and one task must both read and write it.
 pub fn follow_task(stream: &mut MonitoredStream<TcpStream>) {
-    let mut is_registered_with_pool = None;
+    let mut is_registered_with_pool = IS_POOL_THREAD.get();
     stream.set_replacer(move |socket| {
         let is_pool_thread = IS_POOL_THREAD.get();
-        if is_registered_with_pool.replace(is_pool_thread) == Some(is_pool_thread) {
+        if std::mem::replace(&mut is_registered_with_pool, is_pool_thread) == is_pool_thread {
             return None;
         }
         RUNTIMES.get()?;

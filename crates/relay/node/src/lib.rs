@@ -29,6 +29,7 @@ mod relay;
 mod replication;
 mod route_copies;
 mod routes;
+mod sharded_histogram;
 mod takeover;
 
 pub use config::{LimitsConfig, PeersConfig, RelayConfig};

@@ -13,6 +13,7 @@ use vireo_metrics::{Registry, create_registry, register_counter_fn, register_gau
 use vireo_storage::Statistics as StoreStatistics;
 
 use crate::redirects::RedirectCounts;
+use crate::sharded_histogram::ShardedHistogram;
 use crate::{Leader, Relay};
 
 pub(crate) struct Metrics {
@@ -31,7 +32,7 @@ pub(crate) struct Metrics {
     has_statistics: AtomicBool,
     pub redirects: RedirectCounts,
     pub commit_duration: Histogram,
-    pub delivery_duration: Histogram,
+    pub delivery_duration: ShardedHistogram,
 }
 
 impl Default for Metrics {
@@ -55,7 +56,7 @@ impl Default for Metrics {
             outbox_messages: Gauge::default(),
             redirects: RedirectCounts::default(),
             commit_duration: Histogram::new(exponential_buckets(0.000_25, 2.0, 16)),
-            delivery_duration: Histogram::new(exponential_buckets(0.002, 2.0, 20)),
+            delivery_duration: ShardedHistogram::new(exponential_buckets(0.002, 2.0, 20)),
         }
     }
 }

@@ -9,8 +9,9 @@ use futures_util::future::BoxFuture;
 use tokio::time::timeout;
 use vireo_protocol::limits::{MAX_FRAME_BYTES, MAX_PAGE_ENTRIES};
 use vireo_protocol::{
-    AccountRequest, AccountResponse, ApiError, ClientFrame, ErrorCode, Login, Nonce, ReadTimeline,
-    Receipt, RelayFrame, RelayInfo, Request, Response, Signed, call, decode,
+    AccountRequest, AccountResponse, ApiError, ClientFrame, ErrorCode, Login,
+    MAX_NOTIFICATION_DELAY, Nonce, ReadTimeline, Receipt, RelayFrame, RelayInfo, Request, Response,
+    Signed, call, decode,
 };
 
 use crate::api::framing::append_frame;
@@ -21,6 +22,7 @@ use crate::api::service::Service;
 use crate::api::session::{PageRequest, Session};
 use crate::api::sessions::Registration;
 use crate::api::uploads::UploadSlot;
+use crate::event_loop::Stage;
 
 pub(crate) struct Dispatcher {
     service: Arc<Service>,
@@ -183,7 +185,10 @@ impl Dispatcher {
             }
             Request::SetNotificationDelay(delay_ms) => {
                 self.get_caller()?;
-                self.session.set_notification_delay(Duration::from_millis(delay_ms.into()));
+                let delay = MAX_NOTIFICATION_DELAY.min(Duration::from_millis(delay_ms.into()));
+                // The timer that ends the delay may be late.
+                self.session
+                    .set_notification_delay(delay.saturating_sub(Stage::Device.get_timer_slack()));
                 let response = Response::Account(AccountResponse::Done);
                 self.session.send_response(request_id, 0, Ok(response));
                 return Ok(());

@@ -2,7 +2,7 @@
 
 use std::io;
 use std::mem::MaybeUninit;
-use std::net::IpAddr;
+use std::net::{IpAddr, SocketAddr};
 use std::num::NonZeroU32;
 use std::pin::Pin;
 use std::sync::Arc;
@@ -30,8 +30,8 @@ use tokio_rustls::server::TlsStream;
 use tokio_util::either::Either;
 use tokio_util::task::AbortOnDropHandle;
 use vireo_protocol::ErrorCode;
-use vireo_transport::MonitoredStream;
 use vireo_transport::threads::{follow_load, follow_task};
+use vireo_transport::{MonitoredStream, bind_tcp_listener};
 
 use crate::api::config::ApiConfig;
 use crate::api::handshakes::HandshakeQueue;
@@ -70,6 +70,17 @@ pub fn get_connection_limit(config: &ApiConfig) -> usize {
     let file_limit = getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX).min(u32::MAX.into());
     let default = file_limit - RESERVED_FILE_COUNT.min(file_limit / 2);
     config.max_connections.map_or(default as usize, |limit| limit.get() as usize)
+}
+
+/// Binds a listener whose connections inherit their socket options.
+pub(crate) fn bind_listener(address: SocketAddr) -> io::Result<TcpListener> {
+    let listener = bind_tcp_listener(address)?;
+    let socket = socket2::SockRef::from(&listener);
+    socket.set_tcp_nodelay(true)?;
+    // Otherwise a write shows progress only when a third of a send buffer of megabytes is free.
+    #[cfg(target_os = "linux")]
+    socket.set_tcp_notsent_lowat(MAX_UNSENT_SOCKET_BYTES)?;
+    Ok(listener)
 }
 
 pub(crate) async fn accept_connections(
@@ -132,10 +143,6 @@ async fn serve_connection(
     handshakes: &HandshakeQueue,
     router: Router,
 ) -> io::Result<()> {
-    stream.get_ref().set_nodelay(true)?;
-    // Otherwise a write shows progress only when a third of a send buffer of megabytes is free.
-    #[cfg(target_os = "linux")]
-    socket2::SockRef::from(stream.get_ref()).set_tcp_notsent_lowat(MAX_UNSENT_SOCKET_BYTES)?;
     let mut stream = TimeoutWriter::new(stream);
     stream.set_timeout(Some(WRITE_STALL_TIMEOUT));
     let stream = Box::pin(stream);
@@ -240,6 +247,19 @@ const MAX_HEADER_BYTES: usize = 64 * 1024;
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[tokio::test]
+    async fn connection_inherits_the_options_of_the_listener() {
+        let listener = bind_listener(([127, 0, 0, 1], 0).into()).unwrap();
+        let _client = TcpStream::connect(listener.local_addr().unwrap()).await.unwrap();
+        let (stream, _) = listener.accept().await.unwrap();
+        assert!(stream.nodelay().unwrap());
+        #[cfg(target_os = "linux")]
+        assert_eq!(
+            socket2::SockRef::from(&stream).tcp_notsent_lowat().unwrap(),
+            MAX_UNSENT_SOCKET_BYTES
+        );
+    }
 
     #[test]
     fn forwarded_address_ignores_values_from_the_client() {

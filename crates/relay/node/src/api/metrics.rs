@@ -5,11 +5,12 @@ use std::time::Instant;
 use prometheus_client::metrics::counter::Counter;
 use prometheus_client::metrics::family::Family;
 use prometheus_client::metrics::gauge::Gauge;
-use prometheus_client::metrics::histogram::{Histogram, exponential_buckets};
+use prometheus_client::metrics::histogram::exponential_buckets;
 use prometheus_client::registry::Registry;
 use vireo_protocol::ErrorCode;
 
 use crate::latency::PhaseDurations;
+use crate::sharded_histogram::ShardedHistogram;
 
 /// [`Self::register`] describes each field.
 pub(crate) struct ApiMetrics {
@@ -21,7 +22,7 @@ pub(crate) struct ApiMetrics {
     pub phases: PhaseDurations,
     handshakes: Family<[(&'static str, &'static str); 1], Counter>,
     refusals: Family<[(&'static str, &'static str); 1], Counter>,
-    submit_duration: Histogram,
+    submit_duration: ShardedHistogram,
 }
 
 impl ApiMetrics {
@@ -71,7 +72,7 @@ impl Default for ApiMetrics {
             wake_ups: Counter::default(),
             failed_wake_ups: Counter::default(),
             refusals: Family::default(),
-            submit_duration: Histogram::new(exponential_buckets(0.0005, 2.0, 14)),
+            submit_duration: ShardedHistogram::new(exponential_buckets(0.0005, 2.0, 14)),
         }
     }
 }

@@ -36,7 +36,7 @@ use anyhow::Context;
 use tokio::task::JoinSet;
 use vireo_directory_client::{DescriptorCache, DirectoryClient};
 use vireo_protocol::SecretKey;
-use vireo_transport::{DialPolicy, bind_tcp_listener};
+use vireo_transport::DialPolicy;
 
 pub use crate::api::backend::Backend;
 pub use crate::api::certificate::CertificateValidity;
@@ -74,7 +74,7 @@ pub async fn serve(options: ServerOptions, backend: Arc<dyn Backend>) -> anyhow:
     let mut tasks = JoinSet::new();
     let renewal_deadline = backend.sessions().metrics.certificate_renewal_deadline.clone();
     let tls_config = tls::build_server_config(&options, renewal_deadline, &mut tasks)?;
-    let listener = bind_tcp_listener(options.api.listen).context("api.listen")?;
+    let listener = listener::bind_listener(options.api.listen).context("api.listen")?;
     let connection_limit = get_connection_limit(&options.api);
     // Behind a reverse proxy, every connection comes from one address.
     let address_limit = (options.rate_limits.enabled && tls_config.is_some())

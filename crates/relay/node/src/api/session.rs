@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use tokio::time::Instant;
-use tungstenite::protocol::frame::coding::{CloseCode, Control, Data, OpCode};
+use tungstenite::protocol::frame::coding::{CloseCode, Control, OpCode};
 use vireo_protocol::limits::MAX_FRAME_BYTES;
 use vireo_protocol::{
     ApiError, Cursor, ErrorCode, MAX_NOTIFICATION_DELAY, NOTIFICATION_REQUEST_ID, RelayFrame,
@@ -213,8 +213,8 @@ impl Session {
         queue.subscription = None;
     }
 
-    /// Pushes `frame`, the encoded entry at `cursor`, or notes that it must be read later.
-    pub(crate) fn push_entry(&self, cursor: Cursor, frame: &[u8]) {
+    /// Pushes `frame`, the entry at `cursor`, or notes that it must be read later.
+    pub(crate) fn push_entry(&self, cursor: Cursor, frame: &RelayFrame) {
         let mut queue = self.queue.lock();
         let is_below_push_limit = queue.output.len() < MAX_PUSHED_BYTES;
         let Some(subscription) = &mut queue.subscription else { return };
@@ -223,7 +223,7 @@ impl Session {
         if is_next && is_below_push_limit && !subscription.is_reading {
             subscription.pushed = cursor;
             queue.trace = queue.trace.or_else(|| Trace::sample(Path::Delivery));
-            queue.append_message(OpCode::Data(Data::Binary), frame);
+            queue.append_frame(frame);
         }
         queue.wake_connection();
     }

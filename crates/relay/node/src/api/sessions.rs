@@ -29,7 +29,7 @@ impl Sessions {
     pub fn push_entry(&self, account: AccountId, entry: TimelineEntry) {
         if let Some(sessions) = self.by_account.get(&account) {
             let cursor = get_cursor(&entry);
-            let frame = encode(&RelayFrame::Entry(entry));
+            let frame = RelayFrame::Entry(entry);
             sessions.iter().for_each(|(_, session)| session.push_entry(cursor, &frame));
         }
     }

@@ -67,6 +67,7 @@ struct TaskTable {
     slots: Slab<Slot>,
     /// By stage, the slots that have `is_ready`.
     ready_indexes: [Vec<usize>; STAGE_COUNT],
+    /// By the latest time of the poll, which includes the slack.
     timers: BTreeSet<(Instant, usize)>,
 }
 
@@ -244,7 +245,8 @@ impl TaskTable {
     }
 
     fn set_timer(&mut self, index: usize, deadline: Instant) {
-        let timer = &mut self.slots[index].timer;
+        let Slot { timer, stage, .. } = &mut self.slots[index];
+        let deadline = deadline + stage.get_timer_slack();
         if timer.is_none_or(|time| deadline < time) {
             if let Some(time) = timer.replace(deadline) {
                 self.timers.remove(&(time, index));
@@ -254,7 +256,9 @@ impl TaskTable {
     }
 
     fn expire_timers(&mut self, now: Instant) {
-        while let Some(&(_, index)) = self.timers.first().filter(|&&(time, _)| time <= now) {
+        while let Some(&(time, index)) = self.timers.first()
+            && time <= now + self.slots[index].stage.get_timer_slack()
+        {
             self.timers.pop_first();
             self.slots[index].timer = None;
             self.mark_ready(index);

@@ -53,10 +53,20 @@ pub(crate) enum Stage {
     Batch,
 }
 
+impl Stage {
+    /// Returns how long after its deadline a task may be polled, so that its timer shares a wake-up.
+    pub const fn get_timer_slack(self) -> Duration {
+        match self {
+            Self::Device => Duration::from_millis(100),
+            _ => Duration::ZERO,
+        }
+    }
+}
+
 /// What the loop does with a task after a poll.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Next {
-    /// Polls it again after a wake-up or an event of its socket, and no later than the deadline.
+    /// Polls it again after a wake-up or an event of its socket, and at the deadline.
     Wait(Option<Instant>),
     /// Passes it to the loop with this index, which polls it at once.
     MoveTo(usize),

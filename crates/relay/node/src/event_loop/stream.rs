@@ -1,6 +1,6 @@
 //! A non-blocking socket, with or without TLS.
 
-use std::io::{self, BufRead, ErrorKind, Read, Write};
+use std::io::{self, BufRead, ErrorKind, IoSlice, Read, Write};
 use std::net::{Shutdown, TcpStream};
 use std::os::fd::{AsFd, AsRawFd, RawFd};
 
@@ -152,7 +152,9 @@ impl Stream {
                         *unsent = BytesMut::new();
                     }
                 }),
-                Layer::Tls { connection, .. } => connection.write_tls(&mut self.socket),
+                Layer::Tls { connection, .. } => {
+                    connection.write_tls(&mut SocketWriter(&self.socket))
+                }
             };
             match result {
                 Err(error) if error.kind() == ErrorKind::WouldBlock => break,
@@ -171,6 +173,26 @@ impl Stream {
 
     pub fn shut_down_output(&self) -> io::Result<()> {
         self.socket.shutdown(Shutdown::Write)
+    }
+}
+
+/// Passes a single record to `send`, which skips the kernel's file layer, unlike `writev`.
+struct SocketWriter<'a>(&'a TcpStream);
+
+impl Write for SocketWriter<'_> {
+    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
+        self.0.write(bytes)
+    }
+
+    fn write_vectored(&mut self, slices: &[IoSlice<'_>]) -> io::Result<usize> {
+        match slices {
+            [bytes] => self.0.write(bytes),
+            _ => self.0.write_vectored(slices),
+        }
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        Ok(())
     }
 }
 

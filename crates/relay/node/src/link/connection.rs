@@ -46,11 +46,27 @@ impl Permit {
     pub fn get_peer_bytes(&self) -> u64 {
         self.peer.read_limits.get_unprocessed_bytes()
     }
+
+    /// Adds the permit to `permits`. Consecutive ones of a connection are then returned in one step.
+    pub fn merge_into(mut self, permits: &mut Vec<Self>) {
+        match permits.last_mut() {
+            Some(last)
+                if Arc::ptr_eq(&last.peer, &self.peer)
+                    && last.connection_id == self.connection_id =>
+            {
+                last.credit_bytes += std::mem::take(&mut self.credit_bytes);
+                last.memory_bytes += std::mem::take(&mut self.memory_bytes);
+            }
+            _ => permits.push(self),
+        }
+    }
 }
 
 impl Drop for Permit {
     fn drop(&mut self) {
-        self.peer.read_limits.release_memory(self.memory_bytes);
+        if self.memory_bytes > 0 {
+            self.peer.read_limits.release_memory(self.memory_bytes);
+        }
         if self.credit_bytes > 0 {
             self.peer.complete_delivery(self.connection_id, self.credit_bytes);
         }

@@ -28,14 +28,19 @@ pub(crate) use self::accept::accept_links;
 pub use self::channel::create_link_codec;
 pub(crate) use self::connection::Permit;
 pub use self::health::PeerStatus;
-pub(crate) use self::table::Links;
+pub(crate) use self::table::{LastPeer, Links};
 pub(crate) use self::writer::Writer;
 use crate::Leader;
 
 impl Leader {
     /// Sends `message` to `peer`, opening the link if necessary. The message may be lost.
-    pub fn send_peer_message(self: &Arc<Self>, peer: RelayId, message: PeerMessage) {
-        let peer = self.links.get_peer(peer);
+    pub(crate) fn send_peer_message(
+        self: &Arc<Self>,
+        last_peer: &mut LastPeer,
+        peer: RelayId,
+        message: PeerMessage,
+    ) {
+        let peer = last_peer.get_peer(&self.links, peer);
         if message.get_credit_bytes() > 0 {
             peer.sample_write();
         }

@@ -68,6 +68,18 @@ impl Links {
     }
 }
 
+/// Remembers the last result of [`Links::get_peer`], whose lock and reference count all loops share.
+/// It keeps that peer in the table, so it should live for one batch.
+#[derive(Default)]
+pub(crate) struct LastPeer(Option<Arc<Peer>>);
+
+impl LastPeer {
+    pub fn get_peer(&mut self, links: &Links, id: RelayId) -> &Arc<Peer> {
+        self.0.take_if(|peer| peer.id != id);
+        self.0.get_or_insert_with(|| links.get_peer(id))
+    }
+}
+
 const MAX_UNKNOWN_PEERS: usize = 16_384;
 const UNKNOWN_PEER_RETENTION: Duration = Duration::from_secs(600);
 

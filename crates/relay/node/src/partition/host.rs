@@ -61,25 +61,25 @@ impl Host for ServingRole {
     }
 
     fn get_link_state(&mut self, peer: RelayId) -> LinkState {
-        self.leader.links.get_peer(peer).get_link_state()
+        self.last_peer.get_peer(&self.leader.links, peer).get_link_state()
     }
 
     fn get_protocol_version(&mut self, peer: RelayId) -> u32 {
-        self.leader.links.get_peer(peer).get_protocol_version()
+        self.last_peer.get_peer(&self.leader.links, peer).get_protocol_version()
     }
 
     fn get_transit_time(&mut self, peer: RelayId) -> Duration {
-        self.leader.links.get_peer(peer).get_transit_time()
+        self.last_peer.get_peer(&self.leader.links, peer).get_transit_time()
     }
 
     fn has_credit(&mut self, peer: RelayId, class: TrafficClass) -> bool {
         let user = CreditUser { partition_index: self.partition_index, class };
-        self.leader.links.get_peer(peer).has_credit(user)
+        self.last_peer.get_peer(&self.leader.links, peer).has_credit(user)
     }
 
     fn consume_credit(&mut self, peer: RelayId, class: TrafficClass, byte_count: usize) {
         let user = CreditUser { partition_index: self.partition_index, class };
-        self.leader.links.get_peer(peer).reserve_credit(user, byte_count as u64);
+        self.last_peer.get_peer(&self.leader.links, peer).reserve_credit(user, byte_count as u64);
     }
 
     fn check_reachability(&mut self, account: AccountId) -> Reachability {
@@ -113,7 +113,7 @@ impl Host for ServingRole {
     }
 
     fn record_rule(&mut self, rule: Rule) {
-        self.leader.relay.metrics.rules[rule as usize].inc();
+        self.rule_counts[rule as usize] += 1;
     }
 
     fn record_redirect(&mut self, flow: FlowId, key: MessageKey, rank: RouteRank) {

@@ -4,6 +4,7 @@ mod held_outputs;
 mod host;
 mod input_queue;
 mod loads;
+mod pacing;
 mod release;
 mod runner;
 mod serving;

@@ -14,6 +14,7 @@ use super::held_outputs::Reservation;
 use crate::Leader;
 use crate::event_loop::{Next, Stage, Task, TaskContext};
 use crate::latency::Phase;
+use crate::link::LastPeer;
 use crate::relay::create_no_lease_error;
 
 /// A batch that waits for its commit.
@@ -86,7 +87,7 @@ pub(super) fn release_batch(leader: &Arc<Leader>, batch: Batch) {
     let (mut replies, mut admin_replies) =
         (batch.replies.into_iter(), batch.admin_replies.into_iter());
     let (sessions, metrics) = (&leader.relay.sessions, &leader.relay.metrics);
-    let now = Timestamp::now();
+    let (now, mut last_peer) = (Timestamp::now(), LastPeer::default());
     for output in batch.outputs {
         match output {
             Output::Reply { result, .. } => {
@@ -100,7 +101,9 @@ pub(super) fn release_batch(leader: &Arc<Leader>, batch: Batch) {
                     let _ = reply.send(result);
                 }
             }
-            Output::Send { peer, message } => leader.send_peer_message(peer, message),
+            Output::Send { peer, message } => {
+                leader.send_peer_message(&mut last_peer, peer, message)
+            }
             Output::Connect(peer) => leader.open_link(peer),
             Output::LookUp { lookup_id, account } => leader.look_up_route(lookup_id, account),
             Output::Directory(operation) => leader.send_operation(operation),

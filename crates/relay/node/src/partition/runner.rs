@@ -15,6 +15,7 @@ use vireo_storage::{NonBlockingWriter, Ticket, Urgency, Writer};
 
 use super::input_queue::{AdminReply, Completion, SharedQueue, TakenInputs, TracedCompletion};
 use super::loads::Loads;
+use super::pacing::compute_tick_interval;
 use crate::api::Reply;
 use crate::event_loop::{Next, Stage, Task, TaskContext};
 use crate::latency::Trace;
@@ -70,6 +71,7 @@ pub(crate) struct Runner<R> {
     /// The commit that a congested partition waits for.
     barrier: Option<Ticket>,
     started_at: Instant,
+    last_tick_at: Instant,
     parked_inputs: ParkedInputs<Option<Permit>>,
     /// The rest of a batch that has exceeded [`MAX_HANDLING_TIME`]. It precedes the queue.
     unhandled_inputs: Vec<(CheckedInput, Option<Permit>)>,
@@ -114,7 +116,10 @@ impl<R: Role + Send + 'static> Task for Runner<R> {
         if is_behind || queued_count > 0 || self.has_loaded || self.barrier.is_some() {
             context.waker.wake_by_ref();
         }
-        let interval = if is_behind { Duration::ZERO } else { compute_tick_interval(input_count) };
+        let period = context.tick_started_at - self.last_tick_at;
+        self.last_tick_at = context.tick_started_at;
+        let interval =
+            if is_behind { Duration::ZERO } else { compute_tick_interval(input_count, period) };
         context.delay_next_tick(context.tick_started_at + interval);
         Next::Wait(Instant::now().checked_add(delay))
     }
@@ -131,6 +136,7 @@ impl<R: Role> Runner<R> {
             has_loaded: false,
             barrier: None,
             started_at: Instant::now(),
+            last_tick_at: Instant::now(),
             parked_inputs: ParkedInputs::default(),
             unhandled_inputs: Vec::new(),
             replies: PendingRequests::default(),
@@ -143,6 +149,8 @@ impl<R: Role> Runner<R> {
         let TakenInputs { inputs, completions, has_waiting_inputs, .. } = taken;
         let traces = completions.iter().filter_map(|(_, trace)| *trace).collect();
         let mut batch = Batch { traces, started_at: Some(Instant::now()), ..Batch::default() };
+        // An input has at most two outputs, typically.
+        batch.outputs.reserve(2 * inputs.len());
         let permits = self.store_replies(&inputs, completions);
         let inputs = verify_tagged_batch(
             self.role.federation(),
@@ -171,7 +179,7 @@ impl<R: Role> Runner<R> {
             .chain(inputs.into_iter().zip(permits));
         let deadline = Instant::now() + MAX_HANDLING_TIME;
         for (index, (input, permit)) in inputs.by_ref().enumerate() {
-            batch.permits.extend(match input {
+            let permit = match input {
                 Ok(input) => {
                     let handle = |input: &Verified<Input>| {
                         if is_awaited_verdict(input) {
@@ -185,7 +193,10 @@ impl<R: Role> Runner<R> {
                     context.outputs.extend(input.create_refusal(error.into()));
                     permit
                 }
-            });
+            };
+            if let Some(permit) = permit {
+                permit.merge_into(&mut batch.permits);
+            }
             if (index + 1) % INPUTS_PER_TIME_CHECK == 0 && Instant::now() > deadline {
                 break;
             }
@@ -242,14 +253,6 @@ impl<R: Role> Runner<R> {
     }
 }
 
-/// Returns the minimum time between the start of a tick that had `input_count` inputs and the next.
-///
-/// Above `1 / INTERVAL_PER_INPUT` inputs a second, ticks therefore grow to their maximum, and below
-/// that rate they vanish. A lone client that waits for each answer is not delayed.
-fn compute_tick_interval(input_count: usize) -> Duration {
-    MAX_TICK_INTERVAL.min(INTERVAL_PER_INPUT * input_count.saturating_sub(1) as u32)
-}
-
 fn is_awaited_verdict(input: &Input) -> bool {
     matches!(input, Input::Peer { message: PeerMessage::FlowReply(reply), .. } if !reply.is_recipient_offline())
 }
@@ -258,6 +261,3 @@ fn is_awaited_verdict(input: &Input) -> bool {
 /// durable outputs then wait this long, instead of for all reads of a batch.
 const MAX_HANDLING_TIME: Duration = Duration::from_millis(20);
 const INPUTS_PER_TIME_CHECK: usize = 4;
-const INTERVAL_PER_INPUT: Duration = Duration::from_micros(250);
-/// The store's interval between groups under load. See `journal/event-loop.md`.
-const MAX_TICK_INTERVAL: Duration = Duration::from_millis(4);

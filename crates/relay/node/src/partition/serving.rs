@@ -5,7 +5,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
 use tokio::sync::mpsc::UnboundedSender;
-use vireo_core::{AdminResponse, Output, RuntimeStatus};
+use vireo_core::{AdminResponse, Output, Rule, RuntimeStatus};
 use vireo_link::get_min_window_bytes;
 use vireo_protocol::{
     Envelope, FederationId, PeerMessage, PullResult, Route, Tag, Timestamp, Verdict,
@@ -17,10 +17,14 @@ use super::release::{CommittedBatch, release_batch};
 use super::{Batch, Role};
 use crate::Leader;
 use crate::latency::Phase;
+use crate::link::LastPeer;
 
 pub(crate) struct ServingRole {
     pub(super) leader: Arc<Leader>,
     pub(super) partition_index: usize,
+    pub(super) last_peer: LastPeer,
+    /// Of the current batch, by [`Rule`]. All partitions share the metric's counters.
+    pub(super) rule_counts: [u32; Rule::ALL.len()],
     /// The uptime until which an open relay does not read its directory record again.
     next_closing_check_at: Duration,
     /// As of the current batch.
@@ -39,6 +43,8 @@ impl ServingRole {
         Self {
             leader,
             partition_index,
+            last_peer: LastPeer::default(),
+            rule_counts: [0; _],
             next_closing_check_at: Duration::ZERO,
             has_lease: false,
             export_damage: DamagePeriod::default(),
@@ -129,6 +135,11 @@ impl Role for ServingRole {
 
     /// A batch that nobody waits for shares the sync of a later one.
     fn commit_batch(&mut self, writer: &mut Writer, mut batch: Batch) {
+        self.last_peer = LastPeer::default();
+        let counts = self.rule_counts.iter_mut().zip(&self.leader.relay.metrics.rules);
+        for (count, counter) in counts.filter(|(count, _)| **count > 0) {
+            counter.inc_by(std::mem::take(count).into());
+        }
         answer_queue_listings(&mut batch);
         // `Damaged` cancels the move or starts a recovery. Without it, the destination pulls again.
         batch.outputs.retain(|output| !(is_damage_report(output) && self.expects_repair()));

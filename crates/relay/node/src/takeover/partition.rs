@@ -26,6 +26,7 @@ use crate::Leader;
 use crate::directory::process_batches;
 use crate::drain::DrainHost;
 use crate::leader::sum_statistics;
+use crate::link::LastPeer;
 use crate::partition::{Batch, Completion, Role, Runner, SharedQueue};
 
 /// The queues of one export.
@@ -168,7 +169,9 @@ impl Role for ExportRole {
                         let _ = reply.send(result);
                     }
                 }
-                Output::Send { peer, message } => self.0.leader.send_peer_message(peer, message),
+                Output::Send { peer, message } => {
+                    self.0.leader.send_peer_message(&mut LastPeer::default(), peer, message)
+                }
                 // The partition repeats an operation that a full queue drops.
                 Output::Directory(operation) => drop(self.0.operations.try_send(operation)),
                 Output::Damage(error) => {

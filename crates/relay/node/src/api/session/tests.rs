@@ -4,7 +4,6 @@ use proptest::test_runner::RngSeed;
 use tungstenite::protocol::{Role, WebSocket};
 use vireo_protocol::{
     Envelope, Event, FlowId, Message, MessageKey, MessageStatus, Signature, Timestamp, decode,
-    encode,
 };
 
 use super::*;
@@ -27,7 +26,7 @@ impl Fixture {
     fn append_entry(&mut self) {
         self.last_position += 1;
         let entry = create_entry(self.last_position);
-        self.session.push_entry(get_cursor(&entry), &encode(&RelayFrame::Entry(entry)));
+        self.session.push_entry(get_cursor(&entry), &RelayFrame::Entry(entry));
     }
 
     fn complete_read(&mut self) {
