@@ -1,4 +1,4 @@
-//! The thread of one loop.
+//! The thread of one loop, or of all.
 
 use std::cell::Cell;
 use std::collections::BTreeSet;
@@ -14,6 +14,7 @@ use mio::{Events, Interest, Poll, Token};
 use slab::Slab;
 
 use super::inbox::{Inbox, Requests, WAKER_TOKEN};
+use super::spreading::Spreading;
 use super::stream::{READ_BUFFER_BYTES, Readiness};
 use super::{Next, SocketReader, Stage, Task, TaskContext};
 
@@ -21,7 +22,7 @@ thread_local! {
     static CURRENT_INDEX: Cell<Option<usize>> = const { Cell::new(None) };
 }
 
-/// Returns the index of the loop that runs on the calling thread, if any.
+/// Returns the index of the loop whose task the calling thread runs, if any.
 pub(crate) fn get_current_index() -> Option<usize> {
     CURRENT_INDEX.get()
 }
@@ -48,8 +49,9 @@ impl<T: Task> AnyTask for T {
 }
 
 pub(super) struct Executor {
-    loop_index: usize,
+    thread_index: usize,
     inboxes: Arc<[Arc<Inbox>]>,
+    spreading: Arc<Spreading>,
     poll: Poll,
     events: Events,
     tasks: TaskTable,
@@ -73,6 +75,7 @@ struct TaskTable {
 
 struct Slot {
     task: Box<dyn AnyTask>,
+    loop_index: usize,
     waker: Waker,
     stage: Stage,
     is_ready: bool,
@@ -82,10 +85,16 @@ struct Slot {
 }
 
 impl Executor {
-    pub fn new(loop_index: usize, poll: Poll, inboxes: Arc<[Arc<Inbox>]>) -> Self {
+    pub fn new(
+        thread_index: usize,
+        poll: Poll,
+        inboxes: Arc<[Arc<Inbox>]>,
+        spreading: Arc<Spreading>,
+    ) -> Self {
         Self {
-            loop_index,
+            thread_index,
             inboxes,
+            spreading,
             poll,
             events: Events::with_capacity(MAX_EVENTS_PER_TICK),
             tasks: TaskTable::default(),
@@ -99,10 +108,10 @@ impl Executor {
     }
 
     pub fn run(mut self) {
-        CURRENT_INDEX.set(Some(self.loop_index));
+        let mut sample_started_at = Instant::now();
         loop {
             let is_tick_due = self.wait_for_work();
-            let is_last_tick = self.is_stopping;
+            let (started_at, is_last_tick) = (Instant::now(), self.is_stopping);
             for stage in [Stage::Release, Stage::LinkRead, Stage::Device, Stage::LinkWrite] {
                 self.run_stage(stage);
             }
@@ -111,6 +120,12 @@ impl Executor {
             }
             if is_tick_due {
                 self.run_stage(Stage::Batch);
+            }
+            let now = Instant::now();
+            self.spreading.record_busy_time(now - started_at);
+            // On a leader, the first thread runs at least once a second.
+            if self.thread_index == 0 {
+                self.spreading.check_load(&mut sample_started_at, now);
             }
         }
     }
@@ -122,7 +137,7 @@ impl Executor {
             if self.is_stopping || self.tasks.has_ready_task(..Stage::Batch as usize) {
                 return false;
             }
-            self.inboxes[self.loop_index].pause_until(next_tick_at);
+            self.inboxes[self.thread_index].pause_until(next_tick_at);
             self.take_requests();
         }
         self.next_tick_at = None;
@@ -134,7 +149,7 @@ impl Executor {
 
     fn poll_sockets(&mut self) {
         let is_idle = !self.is_stopping && !self.tasks.has_ready_task(..STAGE_COUNT);
-        let timeout = match is_idle && self.inboxes[self.loop_index].prepare_to_block() {
+        let timeout = match is_idle && self.inboxes[self.thread_index].prepare_to_block() {
             true => self.tasks.timers.first().map(|&(time, _)| time - Instant::now()),
             false => Some(Duration::ZERO),
         };
@@ -151,15 +166,15 @@ impl Executor {
     }
 
     fn take_requests(&mut self) {
-        self.inboxes[self.loop_index].take_requests(&mut self.requests);
+        self.inboxes[self.thread_index].take_requests(&mut self.requests);
         self.is_stopping |= std::mem::take(&mut self.requests.is_stopping);
         self.requests.woken_indexes.drain(..).for_each(|index| self.tasks.mark_ready(index));
-        for task in std::mem::take(&mut self.requests.new_tasks) {
-            self.add_task(task);
+        for (loop_index, task) in std::mem::take(&mut self.requests.new_tasks) {
+            self.add_task(loop_index, task);
         }
     }
 
-    fn add_task(&mut self, task: Box<dyn AnyTask>) {
+    fn add_task(&mut self, loop_index: usize, task: Box<dyn AnyTask>) {
         let (index, stage) = (self.tasks.slots.vacant_key(), task.get_stage());
         let mut readiness = Readiness::default();
         // The first event reports what has arrived before.
@@ -172,9 +187,10 @@ impl Executor {
                 readiness = Readiness::Unregistered;
             }
         }
-        let waker = self.inboxes[self.loop_index].create_waker(index, stage == Stage::Release);
+        let waker = self.inboxes[self.thread_index].create_waker(index, stage == Stage::Release);
         self.tasks.slots.insert(Slot {
             task,
+            loop_index,
             waker,
             stage,
             is_ready: false,
@@ -196,11 +212,18 @@ impl Executor {
     fn poll_task(&mut self, index: usize) {
         let slot = &mut self.tasks.slots[index];
         slot.is_ready = false;
+        let loop_index = slot.loop_index;
+        let thread_index = self.spreading.get_thread_index(loop_index);
+        if thread_index != self.thread_index && !self.is_stopping {
+            let task = self.remove_task(index);
+            return self.inboxes[thread_index].add_task(loop_index, task);
+        }
+        CURRENT_INDEX.set(Some(loop_index));
         let mut context = TaskContext {
             now: Instant::now(),
             tick_started_at: self.tick_started_at,
             waker: &slot.waker,
-            loop_index: self.loop_index,
+            loop_index,
             reader: SocketReader { readiness: &mut slot.readiness, buffer: &mut self.read_buffer },
             next_tick_at: &mut self.next_tick_at,
         };
@@ -209,8 +232,8 @@ impl Executor {
             Ok(Next::Wait(None)) => {}
             Ok(Next::Wait(Some(deadline))) => self.tasks.set_timer(index, deadline),
             Ok(Next::MoveTo(loop_index)) => {
-                let task = self.remove_task(index);
-                self.inboxes[loop_index].add_task(task);
+                slot.loop_index = loop_index;
+                self.tasks.mark_ready(index);
             }
             Ok(Next::Finish) | Err(_) => {
                 let task = self.remove_task(index);

@@ -1,4 +1,4 @@
-//! How any thread wakes a loop's tasks. A running loop is not signalled, so that costs no system call.
+//! How any thread wakes the tasks of another. A running thread is not signalled, so that costs no system call.
 
 use std::io;
 use std::sync::Arc;
@@ -28,8 +28,8 @@ struct State {
 pub(super) struct Requests {
     /// A task passes its waker to a bounded number of owners, each of which uses it once.
     pub woken_indexes: Vec<usize>,
-    /// Bounded by the limits on connections.
-    pub new_tasks: Vec<Box<dyn AnyTask>>,
+    /// Each with the index of its loop. Bounded by the limits on connections.
+    pub new_tasks: Vec<(usize, Box<dyn AnyTask>)>,
     pub is_stopping: bool,
 }
 
@@ -53,8 +53,8 @@ impl Inbox {
         Arc::new(TaskWaker { inbox: self.clone(), task_index, is_urgent }).into()
     }
 
-    pub fn add_task(&self, task: Box<dyn AnyTask>) {
-        self.add_request(false, |requests| requests.new_tasks.push(task));
+    pub fn add_task(&self, loop_index: usize, task: Box<dyn AnyTask>) {
+        self.add_request(false, |requests| requests.new_tasks.push((loop_index, task)));
     }
 
     pub fn request_stop(&self) {

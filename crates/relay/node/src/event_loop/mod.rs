@@ -1,11 +1,12 @@
-//! One thread for each partition, which also serves the sockets of its devices and of some peers.
+//! One event loop for each partition, which also serves the sockets of its devices and of some peers.
 //!
 //! A *tick* polls the sockets and then runs the ready [`Task`]s in the order of their [`Stage`]. A
 //! message therefore passes from a socket to a commit, and from a durable commit to a socket, on one
-//! thread. See `journal/event-loop.md`.
+//! thread. Under load, each loop has its own thread. See `journal/event-loop.md`.
 
 mod executor;
 mod inbox;
+mod spreading;
 mod stream;
 #[cfg(test)]
 mod tests;
@@ -24,6 +25,7 @@ use tokio_util::task::TaskTracker;
 use self::executor::Executor;
 pub(crate) use self::executor::get_current_index;
 use self::inbox::Inbox;
+use self::spreading::Spreading;
 pub(crate) use self::stream::{SocketReader, Stream};
 
 /// A state machine that a loop polls when it is woken, when its socket is ready, and at its deadline.
@@ -31,6 +33,7 @@ pub(crate) trait Task: Send + 'static {
     const STAGE: Stage;
 
     /// Does a bounded amount of work. A task that has more wakes itself. A poll may be spurious.
+    /// Each poll may be on another thread and have another waker, which must replace the earlier one.
     fn poll(&mut self, context: &mut TaskContext<'_>) -> Next;
 
     /// Returns the socket that [`TaskContext::reader`] describes. It must live as long as the task.
@@ -96,7 +99,9 @@ impl<'a> TaskContext<'a> {
 
 /// The loops of a node. Their threads can use the Tokio runtime in which they were started.
 pub struct EventLoops {
+    /// Of the threads.
     inboxes: Arc<[Arc<Inbox>]>,
+    spreading: Arc<Spreading>,
     threads: TaskTracker,
     selection_count: AtomicUsize,
 }
@@ -107,11 +112,13 @@ impl EventLoops {
         let inboxes = polls.iter().map(|poll| Inbox::new(poll).map(Arc::new));
         let loops = Self {
             inboxes: inboxes.collect::<Result<_, _>>()?,
+            spreading: Arc::default(),
             threads: TaskTracker::new(),
             selection_count: AtomicUsize::new(0),
         };
         for (index, poll) in polls.into_iter().enumerate() {
-            let executor = Executor::new(index, poll, loops.inboxes.clone());
+            let executor =
+                Executor::new(index, poll, loops.inboxes.clone(), loops.spreading.clone());
             let (runtime, token) = (tokio::runtime::Handle::current(), loops.threads.token());
             std::thread::Builder::new().name(format!("vireo-loop-{index}")).spawn(move || {
                 let _guards = (runtime.enter(), token);
@@ -132,7 +139,7 @@ impl EventLoops {
 
     /// Runs `task` on loop `index` until it finishes. A panic ends only the task.
     pub(crate) fn spawn_task(&self, index: usize, task: impl Task) {
-        self.inboxes[index].add_task(Box::new(task));
+        self.inboxes[self.spreading.get_thread_index(index)].add_task(index, Box::new(task));
     }
 
     /// Like [`Self::spawn_task`], but the result waits for the task and repeats its panic. Dropping

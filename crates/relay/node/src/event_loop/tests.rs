@@ -61,6 +61,8 @@ async fn socket_that_moves_between_loops_loses_no_byte_before_its_end() {
     let (server, _) = listener.accept().unwrap();
     server.set_nonblocking(true).unwrap();
     loops.spawn_task(0, Echo(Stream::new(server, None, &mut BytesMut::new()).unwrap()));
+    loops.spreading.record_busy_time(Duration::from_hours(1));
+    loops.spreading.check_load(&mut (Instant::now() - Duration::from_secs(1)), Instant::now());
     // It exceeds the socket buffers.
     let (expected, mut received) = (Vec::from_iter(0..=250).repeat(1 << 16), Vec::new());
     std::thread::scope(|scope| {
@@ -128,3 +130,26 @@ async fn panic_reaches_the_owner_and_dropping_the_owner_cancels() {
     drop(loops.run_task(0, create_task::<BATCH>(|_| Next::Wait(None)), guard));
     dropped.await.unwrap_err();
 }
+
+#[tokio::test]
+async fn tasks_leave_the_first_thread_under_load_and_return_without_it() {
+    let loops = EventLoops::start(2).unwrap();
+    let poll_often = |context: &mut TaskContext<'_>| Next::Wait(Some(context.now + POLL_INTERVAL));
+    loops.spawn_task(0, create_task::<BATCH>(poll_often));
+    let mut was_spread = false;
+    let task = create_task::<BATCH>(move |context| {
+        let is_spread = std::thread::current().name() == Some("vireo-loop-1");
+        was_spread |= is_spread;
+        match (was_spread, is_spread) {
+            (false, _) => {
+                std::thread::sleep(POLL_INTERVAL);
+                Next::Wait(Some(context.now))
+            }
+            (true, true) => poll_often(context),
+            (true, false) => Next::Finish,
+        }
+    });
+    tokio::time::timeout(Duration::from_mins(1), loops.run_task(1, task, ())).await.unwrap();
+}
+
+const POLL_INTERVAL: Duration = Duration::from_millis(20);

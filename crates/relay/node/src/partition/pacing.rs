@@ -15,8 +15,8 @@ pub(super) fn compute_tick_interval(input_count: usize, period: Duration) -> Dur
 }
 
 const INTERVAL_PER_INPUT: Duration = Duration::from_micros(250);
-/// Handling this many inputs takes about ten times the fixed cost of a tick.
-const TARGET_INPUT_COUNT: u32 = 32;
+/// The fixed cost of a tick is that of about 8 inputs.
+const TARGET_INPUT_COUNT: u32 = 64;
 /// The store's interval between groups under load.
 const MAX_TICK_INTERVAL: Duration = Duration::from_millis(4);
 
@@ -27,7 +27,7 @@ mod tests {
     #[test]
     fn interval_converges_to_zero_the_maximum_or_the_target_batch() {
         for (inputs_per_second, expected_us) in
-            [(500.0, 0), (3000.0, 0), (8000.0, 4000), (32_000.0, 1000), (320_000.0, 100)]
+            [(500.0, 0), (3000.0, 0), (8000.0, 4000), (32_000.0, 2000), (320_000.0, 200)]
         {
             let mut interval = Duration::from_millis(2);
             for _ in 0..100 {
