@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use tokio::time::Instant;
-use tungstenite::protocol::frame::coding::{CloseCode, Control, OpCode};
+use tungstenite::protocol::frame::coding::{CloseCode, Control, Data, OpCode};
 use vireo_protocol::limits::MAX_FRAME_BYTES;
 use vireo_protocol::{
     ApiError, Cursor, ErrorCode, MAX_NOTIFICATION_DELAY, NOTIFICATION_REQUEST_ID, RelayFrame,

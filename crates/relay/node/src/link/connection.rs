@@ -154,7 +154,12 @@ impl Connection {
                 let permit = self.acquire_permit(0, size_of_val(&query.claim_devices[..]));
                 leader.answer_key_request(peer, request_id, query, permit);
             }
-            Incoming::TagKeyRequest(id, device) => leader.answer_tag_key_request(peer, id, device),
+            Incoming::TagKeyRequest(id, device) => leader.answer_tag_key_request(
+                peer,
+                id,
+                device,
+                self.acquire_permit(0, TAG_KEY_TASK_BYTES),
+            ),
             Incoming::TagKeyResponse(request_id, key) => {
                 let result = key.ok_or_else(super::keys::create_invalid_device_error);
                 self.peer.tag_key_requests.complete_request(request_id, result)
@@ -176,3 +181,4 @@ impl Connection {
 
 /// The approximate memory of an offer that waits for the directory.
 const OFFER_TASK_BYTES: usize = 4096;
+const TAG_KEY_TASK_BYTES: usize = 1024;

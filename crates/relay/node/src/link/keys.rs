@@ -91,9 +91,15 @@ impl Leader {
         peer: RelayId,
         id: u64,
         device: DeviceId,
+        permit: Permit,
     ) {
-        let key = self.relay.issue_tag_key(device).ok();
-        self.send_frame(peer, LinkFrame::TagKeyResponse(id, key));
+        // On the link's loop, each key agreement would delay the deliveries behind it.
+        let leader = self.clone();
+        self.spawn_task(async move {
+            let key = leader.relay.issue_tag_key(device).ok();
+            leader.send_frame(peer, LinkFrame::TagKeyResponse(id, key));
+            drop(permit);
+        });
     }
 
     pub(super) fn answer_key_request(
