@@ -6,7 +6,7 @@ exchange, on a base of 69, and a tick inside Tokio had gained nothing.
 
 ## Design
 
-Each partition has a thread with its own `epoll` instance. A task is a state machine with one `poll` function. A tick runs the ready tasks
+Each partition has a loop, and under load a thread with its own `epoll` instance. A task is a state machine with one `poll` function. A tick runs the ready tasks
 in five stages: release, link reads, devices, link writes, batch. Tokio keeps the handshakes, HTTP, the directory and the mirrors.
 
 | Question | Options | Choice |
@@ -16,7 +16,62 @@ in five stages: release, link reads, devices, link writes, batch. Tokio keeps th
 | Who writes a link? | The loop that reads it; or any | Any. With one owner, each frame of another partition would cost a wake-up or wait for a tick. All loops release when a group is durable and write links last, so one write usually has the frames of all |
 | The link to the relay itself | A pipe and the codec, as before; or none | Frames are handled as they are, within the same credits |
 | When is the next tick? | Fixed; above a measured load; or in proportion to the last batch | 250 µs for each input but the first, up to 4 ms. That has no mode and no state, and is zero for a quiet relay and for a lone client |
-| All partitions of a quiet relay on one thread | | Not built. An event wakes only the loop that it concerns, and the median relay has one core |
 | A read that blocks | | A batch ends after 20 ms and keeps its other inputs. Cold keyspaces already load on other threads |
 
 The loops lose work stealing. A saturated partition now also delays its own devices' pings, and the links that its loop reads, by one batch.
+
+## The tick
+
+`comparison/busy.toml` on a quiet 32-core machine, alternating runs. Messages per CPU-second of all processes, with p50 / p99 in ms. The starred runs had
+contention on the host.
+
+| Build | Run 1 | Run 2 | Run 3 | Gain of the means |
+|---|---|---|---|---|
+| Tokio tasks (c9feaa89) | 3,701 (9.0 / 19) | 4,245 (7.5 / 17) | 4,044 (8.2 / 17) | |
+| Loops, no tick | 4,116 (8.3 / 18) | 4,522 (7.4 / 16) | 3,883* (8.7 / 21) | 1.04 |
+| Up to 2 ms | 4,288 (11.2 / 23) | 4,931 (10.6 / 19) | 3,836* (13 / 29) | 1.09 |
+| **Up to 4 ms** | 4,864 (13.0 / 24) | 5,027 (13.4 / 23) | 5,040 (13.1 / 23) | **1.25** |
+
+The expectation was that the loop would gain most and the tick little. It is the reverse: the tick gains 1.19, for 5 ms of median delay. The relays' cores fell from
+2.82 to 2.21. Runs on a machine with a load average of 70 showed no order among these builds, because preemption makes batches of any size.
+
+A batch had about 40 inputs there. Assuming that its fixed cost is that of about 8 inputs, a larger one gains little, and in a closed loop such as `vireo-compare` a
+wait costs throughput. So the wait ends at 64 inputs. That limit is not measured by itself.
+
+## The quiet relay paid for the threads
+
+In `comparison/quiet.toml` (four cores for each relay), the first version used 0.66, 0.56 and 0.85* cores against 0.54, 0.56 and 0.62, and the median relay
+100 MiB against 78. The guess that an event wakes only one loop was wrong: a frame from a peer wakes the link's loop and then the account's, and a
+group wakes each loop that has a commit in it. All loops therefore share a thread below 0.6 cores, as the Tokio tasks did. A task changes threads at its next poll.
+
+A quiet one-core relay (114 messages/s each way, 1,500 devices) woke its loop 290 times a second, its log 340 times, its Tokio thread 250 times and its mirror host 170 times.
+The loop had 49% of the CPU time, and the rest went to 90 groups and 45 syncs for other relays each second. Every function ran on cold caches, so the cost follows the wake-ups.
+Devices' timers now have a slack of 100 ms, so that the end of a notification delay shares another wake-up. Halving the cost needs half of the groups, which adds 10 to 20 ms to each commit.
+That is not built.
+
+## Smaller changes
+
+From a profile of `vireo-compare`. None is measured by itself.
+
+- Two histograms, the rule counters, the table of peers and a link's permits were written by all loops for each message. They are now sharded, or updated once for each batch.
+- An entry is encoded straight into the session's queue, and a single TLS record is written with `send`.
+- A peer's request for a tag key took a key agreement on the loop that read the link, ahead of its deliveries. With a request for each new recipient, `vireo-compare` fell
+  from 42,000 to 35,000 messages/s and its median delay rose from 34 to 110 ms. No message waited for credit, and the peer had issued 12 keys for each device, so that is the likely cause. The agreement now runs on Tokio's threads.
+
+What remains of the runtime in that profile, as shares of the two relays' time without signature checks: writes to devices 13%, reads from them 3%, TLS 5%, the release 5%, links 5%.
+The writes are the kernel's TCP path, once for the answer to a submit and once for the push.
+
+## A login
+
+825 logins a second on one core, as shares of the relay's time, of which logins took about three quarters. The machine was shared, and one login cost about 700 µs.
+
+| Part | Share |
+|---|---|
+| X25519; the certificate's signature; the login's signature | 10%; 2%; 4% |
+| The rest of the TLS handshake, mostly the SHA-384 key schedule and two tickets | 13% |
+| Writes: the handshake, the tickets, `101`, then `Hello`, the login's answer and the entries | 12% |
+| Accepting, registering and closing sockets | 9% |
+| hyper and axum | 6% |
+
+The profile is flat. TLS now prefers AES-128 with SHA-256, sockets inherit their options from the listener, and an accepted socket is no longer registered twice.
+Resumption saves only the certificate's signature, and its keys already outlast a restart. The next steps would be one packet for the tickets, `101` and `Hello`, and a faster X25519.
