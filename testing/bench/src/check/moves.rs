@@ -15,7 +15,9 @@ pub fn list_drain_moves(schedule: &Schedule, records: &Records) -> Vec<MoveRecor
     let environment = Environment::new(schedule, &[]);
     let describe_move = |account| {
         let fault = environment.find_decommission(account)?;
-        let read = records.devices.get(&schedule.population.get_devices(account).start)?.audit?;
+        // An audit that has given a relay up may have read any subset of the devices.
+        let mut devices = schedule.population.get_devices(account);
+        let read = devices.find_map(|device| records.devices.get(&device)?.audit)?;
         let is_allowed = read.route_rank == DRAINED_RANK
             && schedule.choose_standby_relays(account).contains(&read.home);
         is_allowed.then_some(MoveRecord {

@@ -57,7 +57,10 @@ impl SendCheck<'_> {
                 Invariant::Completion,
                 format_args!("{self} was refused with {code:?}"),
             );
-            if self.send.is_received {
+            // After the window, this refusal also answers the retry of a message that was saved.
+            let is_definite =
+                code != ErrorCode::KeyTooOld || self.send.answered_at < self.window_end;
+            if self.send.is_received && is_definite {
                 violations.add_violation(
                     Invariant::Integrity,
                     format_args!("{self} was refused with {code:?}, but is in the timeline"),

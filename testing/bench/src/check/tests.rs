@@ -228,6 +228,14 @@ fn detects_altered_misaddressed_and_refused_messages() {
     assert_violates(&[Invariant::Integrity, Invariant::Completion], |fixture| {
         fixture.get_send().refusal = Some(ErrorCode::TooLarge)
     });
+    assert_violates(&[Invariant::Integrity, Invariant::Completion], |fixture| {
+        fixture.get_send().refusal = Some(ErrorCode::KeyTooOld)
+    });
+    assert_violates(&[Invariant::Completion], |fixture| {
+        let window = fixture.schedule.workload.get_delivery_window();
+        let send = fixture.get_send();
+        (send.refusal, send.answered_at) = (Some(ErrorCode::KeyTooOld), send.called_at + window);
+    });
 }
 
 #[test]
@@ -332,6 +340,27 @@ fn accepts_only_one_hop_to_a_preferred_home_after_a_decommission() {
         let schedule = &fixture.schedule;
         let account = schedule.get_own_accounts().find(|&index| schedule.has_standby_policy(index));
         fixture.add_audit(account.unwrap(), home, RouteRank { version: 1, hop_count });
+        fixture.records.moves = list_drain_moves(&fixture.schedule, &fixture.records);
+        let violations = fixture.compute_findings().violations;
+        assert_eq!(Vec::from_iter(violations.0.keys().copied()), expected, "{violations:?}");
+    }
+}
+
+#[test]
+fn drained_account_is_judged_by_whichever_devices_the_audit_has_read() {
+    const TABLES: &str = "[[cohorts]]\nname = 'leaving'\nrelay_range = [0, 0]\naccount_count = 1\n\
+        device_count = 3\nstandby_relay_range = [1, 2]\n\
+        [[faults]]\nname = 'drain'\nkind = 'decommission'\nmanual = true\n\
+        relay_range = [0, 0]\nstart_s = 1\nduration_s = 5\n";
+    for (last_home, expected) in [(1, &[][..]), (2, &[Invariant::SingleHome])] {
+        let mut fixture = Fixture::new(TABLES);
+        let schedule = &fixture.schedule;
+        let account = schedule.get_own_accounts().find(|&index| schedule.has_standby_policy(index));
+        let first_device = schedule.population.get_devices(account.unwrap()).start;
+        fixture.add_audit(account.unwrap(), 1, RouteRank { version: 1, hop_count: 1 });
+        let devices = &mut fixture.records.devices;
+        devices.get_mut(&first_device).unwrap().audit = None;
+        devices.get_mut(&(first_device + 2)).unwrap().audit.as_mut().unwrap().home = last_home;
         fixture.records.moves = list_drain_moves(&fixture.schedule, &fixture.records);
         let violations = fixture.compute_findings().violations;
         assert_eq!(Vec::from_iter(violations.0.keys().copied()), expected, "{violations:?}");
