@@ -87,3 +87,18 @@ To accept a drain that an operator starts during a run, the checker had accepted
 to any relay of its cohort's range. The workload now declares that drain as a `manual` decommission. The account must then
 be at one of the three routes that it signed, and must not move otherwise. Former homes are probed during the drain: about
 3,900 probes in each full run.
+
+## Distant destinations
+
+A drain to four sites moved about 260 accounts a second. A move takes about six round trips, up to 1.5 s, and a destination had 32 at once.
+Both windows now grow in proportion to a destination's fastest move, which also covers a distant directory and slow disks. The link's round trip
+would cover neither, and a mean duration would grow with the drain's own load. Large accounts keep the old limits, in bytes.
+
+Each step queried every account in progress, which would have been 75,000 queries a second. An account is now first queried after three
+quarters of the fastest move. In the scheduler's test, moves of 1.2 s to six relays reach the default rate with under four queries each.
+
+The price: up to 4,096 accounts of a partition, instead of 256, can be fenced when the directory fails.
+
+A run that destroyed the relay with most accounts left reported 846 violations of invariant 6, at relays that the policies allowed. The audit gives a
+relay up after one timeout, and reads devices in random order. The checker took an account's new home from its first device alone, so one that was
+read only on another device had "no move". A test of the checker reproduces that report; the run was not repeated.

@@ -441,8 +441,8 @@ impl AccountTransaction<'_> {
     }
 }
 
-/// Bounds the accounts that a partition fences at once.
-const MAX_EXPORTS: usize = 256;
+/// Bounds the accounts that a partition fences at once. A distant drain needs this many.
+const MAX_EXPORTS: usize = 4096;
 /// Bounds the memory of a partition's exports, each of which keeps its last chunk.
 const MAX_FULL_CHUNKS: u64 = 64;
 /// By how many chunks a copy may exceed the account's initial size before chunks are pushed.

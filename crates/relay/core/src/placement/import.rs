@@ -3,8 +3,8 @@
 use std::time::Duration;
 
 use vireo_protocol::{
-    ApiError, Chunk, Digest, ErrorCode, PeerMessage, PlacementStatus, Pull, PullReply, PullResult,
-    RelayId, Release, RouteRank, Signed,
+    AccountId, ApiError, Chunk, Digest, ErrorCode, PeerMessage, PlacementStatus, Pull, PullReply,
+    PullResult, RelayId, Release, RouteRank, Signed,
 };
 use vireo_reliability::Backoff;
 
@@ -119,13 +119,14 @@ impl PlacementHandler<'_> {
         if earlier_storage.is_none() {
             pending.storage = Some(self.allocate_storage()?);
         }
-        let imports =
-            self.transfers.imports.iter().filter(|(account, _)| **account != self.account);
-        let source_count = imports.clone().filter(|(_, import)| import.source == source).count();
         // Each source may have one import, so that unreachable ones cannot exclude the others.
+        let imports = &self.transfers.imports;
         if self.import.is_some()
             || self.is_waiting_for_space()
-            || (source_count > 0 && imports.count() >= MAX_IMPORTS)
+            || (self.transfers.are_imports_full(Some(self.account))
+                && imports
+                    .iter()
+                    .any(|(account, import)| *account != self.account && import.source == source))
         {
             return Ok(());
         }
@@ -432,6 +433,28 @@ impl PlacementHandler<'_> {
     }
 }
 
+impl Transfers {
+    /// Returns whether a further import must wait for those of other accounts than `excluded`.
+    ///
+    /// A drain limits the bytes of its own moves, so an offered account counts as small until it has
+    /// copied `MAX_SMALL_IMPORT_BYTES`, or its source has stopped answering.
+    fn are_imports_full(&self, excluded: Option<AccountId>) -> bool {
+        if self.imports.len() < MAX_IMPORTS {
+            return false;
+        }
+        let get_weight = |(account, import): (&AccountId, &Import)| match import {
+            _ if Some(*account) == excluded => 0,
+            Import { pull, repeat_count: ..=2, .. }
+                if pull.route.standby && import.copied_bytes < MAX_SMALL_IMPORT_BYTES =>
+            {
+                1
+            }
+            _ => SMALL_IMPORTS_PER_IMPORT,
+        };
+        self.imports.iter().map(get_weight).sum::<usize>() >= MAX_IMPORTS * SMALL_IMPORTS_PER_IMPORT
+    }
+}
+
 /// The log holds the newest rows of a copy a second time.
 fn compute_reservation(estimated_bytes: u64) -> u64 {
     estimated_bytes.min(MAX_IMPORT_BYTES) + estimated_bytes.min(MAX_LOGGED_BYTES)
@@ -445,12 +468,14 @@ fn check_import(
 ) -> bool {
     match import {
         Some(import) => condition(import),
-        None => transfers.imports.len() >= MAX_IMPORTS && transfers.imports.values().all(condition),
+        None => transfers.are_imports_full(None) && transfers.imports.values().all(condition),
     }
 }
 
 /// Bounds the chunks in transit to one partition, which is the moves' share of memory and links.
 const MAX_IMPORTS: usize = 32;
+const SMALL_IMPORTS_PER_IMPORT: usize = 32;
+const MAX_SMALL_IMPORT_BYTES: u64 = 64 << 10;
 const MAX_IMPORT_BYTES: u64 = 64 << 30;
 /// About two write buffers.
 const MAX_LOGGED_BYTES: u64 = 256 << 20;

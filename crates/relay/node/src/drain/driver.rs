@@ -146,7 +146,7 @@ impl Driver {
     }
 }
 
-/// Returns the next page, if the scheduler needs one, and the summary of each offered account.
+/// Returns the next page, if the scheduler needs one, and the summary of each account that is due.
 async fn observe_partition(
     host: &impl DrainHost,
     index: usize,
@@ -158,9 +158,10 @@ async fn observe_partition(
             scheduler.needs_page(Instant::now()).then(|| query_accounts(host, index, query))?.await,
         )
     };
-    let summaries = scheduler.list_offered_accounts().into_iter().map(|account| async move {
-        (account, query_accounts(host, index, AdminQuery::GetAccount(account)).await.pop())
-    });
+    let summaries =
+        scheduler.list_due_accounts(Instant::now()).into_iter().map(|account| async move {
+            (account, query_accounts(host, index, AdminQuery::GetAccount(account)).await.pop())
+        });
     tokio::join!(page, join_all(summaries))
 }
 

@@ -5,6 +5,8 @@ use std::time::{Duration, Instant};
 
 use vireo_protocol::RelayId;
 
+use super::MAX_TRANSIT_BYTES_PER_MOVE;
+
 /// Each open relay, and each other one with an offer in progress. The order is random, so that
 /// concurrent drains break ties differently.
 #[derive(Default)]
@@ -14,6 +16,12 @@ pub(crate) struct Destinations(pub(super) HashMap<RelayId, Destination>);
 pub(super) struct Destination {
     pub is_open: bool,
     pub pending_count: usize,
+    /// The moves that may be in progress beyond `MIN_MOVES_PER_DESTINATION`.
+    extra_move_count: usize,
+    /// The duration of its fastest move, which consists of round trips and syncs.
+    pub min_duration: Option<Duration>,
+    /// The sum of `transit_bytes` over its offers.
+    transit_bytes: u64,
     moved_count: usize,
     /// Offers that have timed out since the last completed move.
     refusal_count: u32,
@@ -54,20 +62,34 @@ impl Destinations {
         self.choose_among(self.0.keys())
     }
 
-    pub(super) fn record_offer(&mut self, relay: RelayId, now: Instant) {
+    pub(super) fn record_offer(&mut self, relay: RelayId, transit_bytes: u64, now: Instant) {
         let destination = self.0.entry(relay).or_default();
         destination.pending_count += 1;
+        destination.transit_bytes += transit_bytes;
         destination.last_offer_time = Some(now);
     }
 
-    pub(super) fn record_result(&mut self, relay: RelayId, is_moved: bool) {
+    /// `duration` is that of the move, or none if the offer has timed out.
+    pub(super) fn record_result(
+        &mut self,
+        relay: RelayId,
+        transit_bytes: u64,
+        duration: Option<Duration>,
+    ) {
         let destination = self.0.entry(relay).or_default();
         destination.pending_count -= 1;
-        if is_moved {
+        destination.transit_bytes -= transit_bytes;
+        if let Some(duration) = duration {
             destination.moved_count += 1;
             destination.refusal_count = 0;
+            destination.min_duration =
+                Some(destination.min_duration.unwrap_or(duration).min(duration));
+            // The window triples in the time of one move, until it carries the rate of a near relay.
+            let max_count = MIN_MOVES_PER_DESTINATION * (destination.get_window_scale() - 1);
+            destination.extra_move_count = (destination.extra_move_count + 2).min(max_count);
         } else {
             destination.refusal_count = destination.refusal_count.saturating_add(1);
+            destination.extra_move_count /= 2;
         }
     }
 }
@@ -77,17 +99,28 @@ impl Destination {
         self.moved_count + self.pending_count
     }
 
+    /// Returns how many times longer than in a data center its moves take, and so may overlap.
+    pub fn get_window_scale(&self) -> usize {
+        let scale = self.min_duration.unwrap_or_default().div_duration_f64(NEAR_MOVE_DURATION);
+        (scale as usize).clamp(1, MAX_WINDOW_SCALE)
+    }
+
     pub fn is_refusing(&self) -> bool {
         self.refusal_count >= REFUSAL_THRESHOLD
     }
 
     /// A refusing destination gets one offer at a time, which finds out when it accepts again.
     pub fn has_capacity(&self) -> bool {
-        self.pending_count < if self.is_refusing() { 1 } else { MAX_MOVES_PER_DESTINATION }
+        let window = MIN_MOVES_PER_DESTINATION + self.extra_move_count;
+        self.pending_count < if self.is_refusing() { 1 } else { window }
+            && self.transit_bytes < MIN_MOVES_PER_DESTINATION as u64 * MAX_TRANSIT_BYTES_PER_MOVE
     }
 }
 
-/// The number of imports that a destination with one partition runs at once.
-pub(super) const MAX_MOVES_PER_DESTINATION: usize = 32;
+/// The number of large imports that a destination with one partition runs at once.
+pub(super) const MIN_MOVES_PER_DESTINATION: usize = 32;
+/// So a destination gets about 400 accounts a second, up to moves of 1.3 s.
+const NEAR_MOVE_DURATION: Duration = Duration::from_millis(80);
+const MAX_WINDOW_SCALE: usize = 16;
 const REFUSAL_THRESHOLD: u32 = 3;
 const REFUSAL_RETENTION: Duration = Duration::from_mins(5);

@@ -7,6 +7,7 @@ mod destinations;
 #[cfg(test)]
 mod tests;
 
+use std::collections::btree_map::Entry;
 use std::collections::{BTreeMap, HashSet, VecDeque};
 use std::time::{Duration, Instant};
 
@@ -44,6 +45,8 @@ pub(crate) struct PartitionScheduler {
     offers: BTreeMap<AccountId, Offer>,
     /// The sum of `transit_bytes` over `offers`.
     transit_bytes: u64,
+    /// The sum of `weight` over `offers`.
+    weight: usize,
 }
 
 /// An account that can move.
@@ -57,7 +60,11 @@ struct Candidate {
 
 struct Offer {
     destination: RelayId,
-    deadline: Instant,
+    sent_at: Instant,
+    /// When to query the account's state next.
+    query_at: Instant,
+    /// What it takes of [`MAX_WEIGHT`]: the less, the longer the moves to `destination` take.
+    weight: usize,
     candidate: Candidate,
 }
 
@@ -72,6 +79,7 @@ impl PartitionScheduler {
             queue,
             offers,
             transit_bytes: 0,
+            weight: 0,
         }
     }
 
@@ -117,8 +125,10 @@ impl PartitionScheduler {
         }
     }
 
-    pub fn list_offered_accounts(&self) -> Vec<AccountId> {
-        self.offers.keys().copied().collect()
+    /// Returns the offered accounts whose state is due to be queried.
+    pub fn list_due_accounts(&self, now: Instant) -> Vec<AccountId> {
+        let offers = self.offers.iter().filter(|(_, offer)| offer.query_at <= now);
+        offers.map(|(account, _)| *account).collect()
     }
 
     /// Takes the state of an offered account. Returns whether it is leaving or has left.
@@ -131,15 +141,21 @@ impl PartitionScheduler {
     ) -> bool {
         let is_leaving = matches!(state, AccountState::Exporting | AccountState::Fenced);
         let has_left = state == AccountState::Departed;
-        let is_refused =
-            !is_leaving && self.offers.get(&account).is_some_and(|offer| now >= offer.deadline);
-        if (has_left || is_refused)
-            && let Some(offer) = self.offers.remove(&account)
-        {
-            destinations.record_result(offer.destination, has_left);
-            self.transit_bytes -= offer.candidate.transit_bytes;
-            if !has_left {
-                self.queue.push_front(offer.candidate);
+        if let Entry::Occupied(mut entry) = self.offers.entry(account) {
+            let age = now - entry.get().sent_at;
+            entry.get_mut().query_at = now + (age / 8).min(MAX_QUERY_INTERVAL);
+            if has_left || (!is_leaving && age >= OFFER_TIMEOUT) {
+                let Offer { destination, weight, candidate, .. } = entry.remove();
+                destinations.record_result(
+                    destination,
+                    candidate.transit_bytes,
+                    has_left.then_some(age),
+                );
+                self.transit_bytes -= candidate.transit_bytes;
+                self.weight -= weight;
+                if !has_left {
+                    self.queue.push_front(candidate);
+                }
             }
         }
         is_leaving || has_left
@@ -193,7 +209,7 @@ impl PartitionScheduler {
     }
 
     fn has_capacity(&self) -> bool {
-        self.offers.len() < MAX_MOVES_PER_PARTITION && self.transit_bytes < MAX_TRANSIT_BYTES
+        self.weight < MAX_WEIGHT && self.transit_bytes < MAX_TRANSIT_BYTES
     }
 
     fn start_offer(
@@ -207,9 +223,14 @@ impl PartitionScheduler {
         let account = candidate.account;
         self.transit_bytes += candidate.transit_bytes;
         candidate.untried.preferred_homes.retain(|home| *home != destination);
-        destinations.record_offer(destination, now);
+        destinations.record_offer(destination, candidate.transit_bytes, now);
+        let state = destinations.get(destination);
+        let weight = NEAR_MOVE_WEIGHT / state.get_window_scale();
+        // An earlier query would nearly always find the move in progress.
+        let query_at = now + state.min_duration.unwrap_or_default().min(OFFER_TIMEOUT) * 3 / 4;
+        self.weight += weight;
         self.offers
-            .insert(account, Offer { destination, deadline: now + OFFER_TIMEOUT, candidate });
+            .insert(account, Offer { destination, sent_at: now, query_at, weight, candidate });
         Some(Assignment { account, destination })
     }
 }
@@ -229,9 +250,10 @@ impl Candidate {
     }
 }
 
-/// The number of exports that a partition runs at once. A move waits for about 15 fsyncs in turn,
-/// so this sets the rate on slow disks and long links.
-const MAX_MOVES_PER_PARTITION: usize = 256;
+/// A partition runs 256 moves to near relays at once, and up to 4,096 to distant ones.
+const MAX_WEIGHT: usize = 256 * NEAR_MOVE_WEIGHT;
+const NEAR_MOVE_WEIGHT: usize = 1024;
+const MAX_QUERY_INTERVAL: Duration = Duration::from_millis(500);
 /// Keeps a partition's exports below the memory at which it stops answering new ones.
 const MAX_TRANSIT_BYTES: u64 = 16 << 20;
 /// A large account is copied in chunks, so 64 of any size move at once.

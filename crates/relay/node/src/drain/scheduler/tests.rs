@@ -1,6 +1,6 @@
 use vireo_protocol::Route;
 
-use super::destinations::MAX_MOVES_PER_DESTINATION;
+use super::destinations::MIN_MOVES_PER_DESTINATION;
 use super::*;
 
 #[test]
@@ -12,7 +12,7 @@ fn accounts_spread_evenly_within_the_window_limits() {
     let (mut scheduler, mut destinations, now) = create_scheduler(200, &[1]);
     assert_eq!(
         poll_offers(&mut scheduler, &mut destinations, now).len(),
-        MAX_MOVES_PER_DESTINATION
+        MIN_MOVES_PER_DESTINATION
     );
     assert!(
         !scheduler.needs_page(now + SCAN_INTERVAL),
@@ -42,9 +42,34 @@ fn window_holds_more_small_accounts_than_large_ones_and_reopens_as_they_leave() 
 }
 
 #[test]
+fn rate_does_not_depend_on_the_duration_of_a_move_and_queries_are_few() {
+    const STEP: Duration = Duration::from_millis(40);
+    for move_duration in [2 * STEP, 30 * STEP] {
+        let (mut scheduler, mut destinations, start) =
+            create_scheduler(40_000, &[1, 2, 3, 4, 5, 6]);
+        let (mut offer_times, mut moved_count, mut query_count) = (BTreeMap::new(), 0, 0);
+        for step_index in 0..500 {
+            let now = start + STEP * step_index;
+            let is_measured = usize::from(step_index >= 250);
+            for account in scheduler.list_due_accounts(now) {
+                let has_left = now >= offer_times[&account] + move_duration;
+                let state = if has_left { AccountState::Departed } else { AccountState::Exporting };
+                scheduler.handle_state(account, state, &mut destinations, now);
+                moved_count += is_measured * usize::from(has_left);
+                query_count += is_measured;
+            }
+            let offers = std::iter::from_fn(|| scheduler.poll_offer(&mut destinations, now));
+            offer_times.extend(offers.take(80).map(|offer| (offer.account, now)));
+        }
+        assert!(moved_count >= 19_500, "{moved_count} moves of {move_duration:?} in 10 s");
+        assert!(query_count <= 4 * moved_count, "{query_count} queries at {move_duration:?}");
+    }
+}
+
+#[test]
 fn batch_ends_at_the_maximum_imbalance_or_at_the_capacity_of_its_destination() {
     for (homes, expected) in
-        [(&[1, 2][..], MAX_IMBALANCE), (&[1], MAX_MOVES_PER_DESTINATION), (&[2], 0)]
+        [(&[1, 2][..], MAX_IMBALANCE), (&[1], MIN_MOVES_PER_DESTINATION), (&[2], 0)]
     {
         let (mut scheduler, mut destinations, now) = create_scheduler(200, homes);
         let poll_batch = || scheduler.poll_offer_to(RelayId([1; 32]), &mut destinations, now);
@@ -71,7 +96,7 @@ fn refusing_destination_is_avoided_after_its_first_timeouts() {
         }
         now += OFFER_TIMEOUT;
     }
-    assert_eq!(count_by_destination(&offers), [MAX_MOVES_PER_DESTINATION, 200, 0, 0]);
+    assert_eq!(count_by_destination(&offers), [MIN_MOVES_PER_DESTINATION, 200, 0, 0]);
 }
 
 #[test]
