@@ -40,7 +40,7 @@ pub use lookup::REFRESH_LOOKUP_ID;
 pub use mutant::Mutant;
 pub use output::Output;
 pub use partition::{CacheMiss, Context, Partition, SLOT_COUNT, get_partition_index};
-pub use queue::{InputQueue, ParkedInputs};
+pub use queue::{InputQueue, ParkedInputs, Refusal};
 pub use rule::Rule;
 
 /// The result of a handler, which fails only if stored data is unreadable.

@@ -3,6 +3,9 @@
 //! Only two orders are promised: that of one account's requests, and that of an [`Input::Barrier`]
 //! after the earlier claims and departures. `C` is what the runtime holds for an input.
 
+mod admission;
+#[cfg(test)]
+mod burst_tests;
 mod fair;
 mod parked;
 mod requests;
@@ -30,6 +33,15 @@ pub struct InputQueue<C> {
     requests: RequestQueue<C>,
 }
 
+/// A request that is refused because of overload.
+#[derive(Debug, PartialEq, Eq)]
+pub struct Refusal<C> {
+    /// The request's completion.
+    pub completion: C,
+    /// How long the requests that have waited longer will take. An earlier retry is refused again.
+    pub retry_delay: Duration,
+}
+
 /// Inputs, and the completion of each.
 type Batch<C> = (Vec<Input>, Vec<C>);
 
@@ -45,9 +57,13 @@ impl<C> Default for InputQueue<C> {
 }
 
 impl<C> InputQueue<C> {
-    /// Queues `input` at the monotonic time `now`. Returns `completion` if the input is a request
-    /// that must be refused because of overload.
-    pub fn push_input(&mut self, input: Input, completion: C, now: Duration) -> Result<(), C> {
+    /// Queues `input` at the monotonic time `now`. Only a request can be refused.
+    pub fn push_input(
+        &mut self,
+        input: Input,
+        completion: C,
+        now: Duration,
+    ) -> Result<(), Refusal<C>> {
         let queue = match &input {
             Input::Request { .. }
             | Input::Place { .. }

@@ -9,7 +9,8 @@ use std::time::Duration;
 
 use vireo_protocol::{AccountId, AccountRequest, encode};
 
-use super::{Batch, shrink_drained_queue};
+use super::admission::{Admission, QueueState};
+use super::{Batch, Refusal, shrink_drained_queue};
 use crate::Input;
 use crate::unordered_map::UnorderedMap;
 
@@ -22,6 +23,7 @@ pub(super) struct RequestQueue<C> {
     request_count: usize,
     byte_count: usize,
     last_push_at: Duration,
+    admission: Admission,
 }
 
 struct AccountQueue<C> {
@@ -59,6 +61,7 @@ impl<C> Default for RequestQueue<C> {
             request_count: 0,
             byte_count: 0,
             last_push_at: Duration::ZERO,
+            admission: Admission::default(),
         }
     }
 }
@@ -68,7 +71,12 @@ impl<C> RequestQueue<C> {
         self.request_count
     }
 
-    pub fn push_request(&mut self, input: Input, completion: C, now: Duration) -> Result<(), C> {
+    pub fn push_request(
+        &mut self,
+        input: Input,
+        completion: C,
+        now: Duration,
+    ) -> Result<(), Refusal<C>> {
         self.last_push_at = now;
         let class = match input {
             Input::Request { request: AccountRequest::Submit(_), .. } => Class::Submit,
@@ -80,33 +88,50 @@ impl<C> RequestQueue<C> {
             && self.request_count < MAX_BATCH_REQUESTS
             && self.byte_count < MAX_TURN_BYTES
             && self.arrivals.first().is_none_or(|first| now <= first.queued_at + MAX_SUBMIT_DELAY);
-        if is_short {
-            self.arrivals.push(request);
-        } else {
+        let mut state = QueueState::default();
+        if !is_short {
             std::mem::take(&mut self.arrivals)
                 .into_iter()
                 .for_each(|item| self.add_to_account(item));
-            if self.is_overloaded(&request) {
-                return Err(request.completion);
+            state = self.get_state(&request);
+        }
+        let result = match &request.input {
+            Input::Request { request: AccountRequest::Submit(submit), device, .. } => {
+                self.admission.admit_submit(*device, submit.envelope.message.key, state, now)
             }
-            self.add_to_account(request);
+            _ if state.is_full || state.is_account_full => Err(Duration::ZERO),
+            _ => Ok(()),
+        };
+        match result {
+            Err(retry_delay) => {
+                return Err(Refusal { completion: request.completion, retry_delay });
+            }
+            Ok(()) if is_short => self.arrivals.push(request),
+            Ok(()) => self.add_to_account(request),
         }
         self.byte_count += byte_count;
         self.request_count += 1;
         Ok(())
     }
 
-    /// Returns whether `request` would exceed a size, or is a submit behind one that has waited long.
-    fn is_overloaded(&self, request: &QueuedRequest<C>) -> bool {
-        let is_submit = request.class == Class::Submit;
-        let max_bytes = if is_submit { MAX_SUBMIT_BYTES } else { MAX_REQUEST_BYTES };
-        let is_late = |time: Duration| is_submit && request.queued_at > time + MAX_SUBMIT_DELAY;
-        self.byte_count >= max_bytes
-            || self.turns[request.class as usize].front().is_some_and(|&(_, time)| is_late(time))
-            || self.accounts.get(&request.account()).is_some_and(|queue| {
+    /// The queue is full if `request` would exceed a size, or is a submit behind one that is late.
+    fn get_state(&self, request: &QueuedRequest<C>) -> QueueState {
+        let (max_bytes, max_delay) = match request.class {
+            Class::Submit => (MAX_SUBMIT_BYTES, MAX_SUBMIT_DELAY),
+            Class::Other => (MAX_REQUEST_BYTES, Duration::MAX),
+        };
+        let get_delay = |time: Duration| request.queued_at.saturating_sub(time);
+        let first_turn = self.turns[request.class as usize].front();
+        let delay = first_turn.map_or(Duration::ZERO, |&(_, time)| get_delay(time));
+        let byte_load = self.byte_count as f64 / TARGET_SUBMIT_BYTES as f64;
+        QueueState {
+            load: delay.div_duration_f64(TARGET_SUBMIT_DELAY).max(byte_load),
+            is_full: self.byte_count >= max_bytes || delay > max_delay,
+            is_account_full: self.accounts.get(&request.account()).is_some_and(|queue| {
                 queue.byte_count >= max_bytes / ACCOUNT_SHARE_DIVISOR
-                    || is_late(queue.requests[0].queued_at)
-            })
+                    || get_delay(queue.requests[0].queued_at) > max_delay
+            }),
+        }
     }
 
     fn add_to_account(&mut self, request: QueuedRequest<C>) {
@@ -185,6 +210,9 @@ pub(super) const MAX_BATCH_REQUESTS: usize = 192;
 const MAX_TURN_BYTES: usize = 256 << 10;
 pub(super) const MAX_REQUEST_BYTES: usize = 32 << 20;
 const MAX_SUBMIT_BYTES: usize = 24 << 20;
+/// The length of the queue once it has been full. A refused device doubles its submits in this time.
+const TARGET_SUBMIT_DELAY: Duration = Duration::from_millis(600);
+const TARGET_SUBMIT_BYTES: usize = MAX_SUBMIT_BYTES * 2 / 3;
 const ACCOUNT_SHARE_DIVISOR: usize = 4;
 /// Well below the 10 s after which the library repeats a request.
 const MAX_SUBMIT_DELAY: Duration = Duration::from_secs(2);

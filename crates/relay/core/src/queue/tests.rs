@@ -111,11 +111,11 @@ fn cache_miss_parks_only_its_account_and_the_barriers_after_its_claim() {
     assert_eq!(parked, ParkedInputs::default());
 }
 
-fn create_account(index: u32) -> AccountId {
+pub(super) fn create_account(index: u32) -> AccountId {
     AccountId(index.to_be_bytes().repeat(8).try_into().unwrap())
 }
 
-fn create_submit(account: AccountId) -> Input {
+pub(super) fn create_submit(account: AccountId) -> Input {
     let flow = FlowId { sender: account, device: DeviceId([0; 32]), recipient: account };
     let message = Message { flow, key: MessageKey::MIN, ciphertext: vec![0; 600].into() };
     let envelope = Envelope { message, proof: Vec::new(), signature: Signature([0; 64]) };

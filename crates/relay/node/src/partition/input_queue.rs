@@ -9,7 +9,7 @@ use futures_util::future::join_all;
 use futures_util::task::AtomicWaker;
 use parking_lot::Mutex;
 use tokio::sync::oneshot;
-use vireo_core::{AdminResponse, Input, InputQueue, RequestId};
+use vireo_core::{AdminResponse, Input, InputQueue, Refusal, RequestId};
 use vireo_protocol::{ApiError, ErrorCode};
 
 use crate::api::Reply;
@@ -68,10 +68,12 @@ impl SharedQueue {
         // After a batch that leaves inputs, the partition wakes itself.
         let was_empty = queue.count_inputs() == 1;
         drop(guard);
-        if let Err((Completion::Reply(_, reply), _)) = result {
+        if let Err(Refusal { completion: (Completion::Reply(_, reply), _), retry_delay }) = result {
             let detail = "the relay has more requests than it can complete";
             let error = ApiError::new(ErrorCode::Overloaded, detail);
-            let error = error.with_retry_after_ms(rand::random_range(250..1000));
+            let error = error.with_retry_after_ms(
+                retry_delay.as_millis() as u32 + rand::random_range(250..1000),
+            );
             reply.send(Err(crate::congestion::spread_retries(error)));
             return false;
         }
