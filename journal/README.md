@@ -64,8 +64,12 @@ time; [docs/](../docs/) describes the current one.
 
 - [Account state across devices and recoveries](account-state.md)
 - [Client: retries, profile and speed](client.md)
+- [The client's layers](client-layers.md)
 - [Order, statuses and copies of sent messages](conversations.md)
+- [Edits, deletions and disappearing messages](edits-and-deletions.md)
 - [Encryption: stale device lists, long gaps and first contact](encryption.md)
+- [Ephemeral messages](ephemeral-messages.md)
+- [Groups: membership and keys](groups.md)
 - [The speed of the library, the CLI and the Python package](library-speed.md)
 - [Read receipts, and what a restored profile may fetch](read-receipts.md)
 - [Repairing sessions](session-repair.md)

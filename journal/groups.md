@@ -1,0 +1,123 @@
+# Groups: membership and keys
+
+**Status.** A design; the library has no groups yet. Only the membership rules and their model exist, outside the released code.
+
+**Problem.** A group has up to 1,000 accounts with several devices each. Vireo has no order across senders, lets messages expire and
+supports restored profiles, so MLS, which needs every commit in one order, does not fit. Membership must converge without an order, and
+must do so although members, former admins and stolen devices sign whatever they like.
+
+## Why the first design was replaced
+
+It had one owner-signed epoch (the highest wins) and a counter for each member. With honest signers, 0 of 1,500 schedules diverged. Reading
+it against dishonest and restored signers gave five faults:
+
+| Fault | Cause |
+|---|---|
+| A demoted admin's backdated changes count once it is promoted again | A change did not name the grant under which it was signed |
+| A restored owner undoes a demotion or a removal | Its next epoch replaces the whole list |
+| An honest removal that crosses its signer's demotion is undone everywhere, and senders resume | It is indistinguishable from a backdated one |
+| One admin bars an account for ever | A counter of 2^64 − 1 has no successor |
+| A revoked device of an admin stays an admin | It can always show a device list that has it |
+
+## Membership
+
+The group id is `H("vireo/group/1", owner, nonce)`. The state is a set of signed records, and the members are a function of that set.
+A record's signature covers the federation and the group id. Records travel encrypted, in silent one-to-one messages, never as notices.
+
+| Record | Signed by | Counts |
+|---|---|---|
+| `Members` | A device of the owner, or of an admin under a named grant, with the account's signed device list | Until that grant ends or that device is revoked |
+| `Roles`: grants and demotions | The owner's account key | Always |
+| `Revocation` of a device | The key of its account, under that account's grant | Like `Members` |
+| `Departure` | Any device of the member that it removes | Always |
+
+1. Each addition or removal has a *generation*. The highest counts, and at equal ones the removal. An honest addition exceeds what its signer
+   has seen, and a removal equals it. So a stale or restored admin cannot bring back a member whose removal it has not seen. Grants work alike.
+2. A generation may not exceed the home's time in seconds, so there is always a next one. A record that is too early is taken at a later exchange.
+3. A record that voids others (a demotion, a revocation) *adopts* their decisive changes. Both are one signature, so nobody can pass on half.
+4. Only the owner removes an admin. Nobody removes the owner.
+5. An admin that sees a removal become void signs it again (*ratification*). An addition is never ratified: both directions fail closed.
+6. A device that has seen a removal encrypts nothing for that account until an addition with a higher generation, even if the removal becomes
+   void. It reports such a *disputed* removal to the admins, who add or remove the account.
+7. Each message has a digest of the sender's records. If it differs, the two devices exchange records, pairwise and within the repair quota.
+   Void records are deleted, and a record that no longer decides anything under its grant can be.
+8. No record is evicted. A device that holds more than 16,384 records of one grant refuses further ones, and *suspends* the group: it sends nothing
+   until a demotion or a revocation voids them. The records prove the excess, so every member suspends. An honest admin refuses **additions** of new accounts
+   once the records name 8,192, so its removals always fit. The owner compacts a grant by renewing it, with adoption; its account key has no limit.
+
+An earlier rule 8 kept the changes with the lowest digests. That converges but fails open: a stolen device grinds low digests until an honest removal is evicted.
+
+### Invitations and blocks
+
+An added account is *invited*: it gets the records, but no chain key and no message, and its messages are not shown. `group accept` sends an acceptance
+of that generation, signed by one of its devices, to the members; only then do they encrypt for it. Declining is a `Departure`. An invitation counts toward
+the 1,000 members, and an admin can remove it. An invitation from a blocked admin is refused by the home like any message.
+
+A block does not change membership. The blocker's home refuses the blocked member's envelopes, so the blocker misses those messages and requests no repair
+of them; that member's records still arrive from others. The blocked member keeps reading the blocker's group messages.
+
+### Model
+
+The model runs the rules on 7 accounts with 2 devices each, for 80 steps. A third of the accounts are dishonest, and a quarter of
+the other second devices are stolen. They sign any record that their keys can, and pass on any subset of all records. Honest devices
+lose 10% of their messages and are restored from backups. The schedules are random, not exhaustive, and signatures are assumed unforgeable.
+The limit of rule 8 is 3 records. Acceptances, the limit of 8,192 accounts and the deletion of superseded records are not modelled.
+
+| Property | Rule without which it fails, and the first failing seed |
+|---|---|
+| The honest devices of all members converge, or are all suspended | State exchange (3), suspension (16) |
+| A device stores at most one record beyond a grant's limit | Rule 8 (6) |
+| No change counts that lacks authority, or that was signed after every honest device and backup knew of its loss | Owner's grants (4), binding to a grant (65), demotion (179), revocation (35), own departure only (1), admins' immunity (9) |
+| A device that has seen a removal sends nothing to that account until a later addition | Rule 6 (0) |
+| A removal that a remaining honest admin has seen stays | Ratification (25) |
+| A demotion or revocation changes no other member in its signer's view | Adoption (1) |
+| The owner can afterwards add and remove anyone, on every device | Rule 2 (0) |
+
+With all rules, 50,000 seeds violate nothing. The first version failed at seed 11,537: it ratified only a removal that was still the decisive
+change. It now ratifies the highest removal that it has seen, once nothing outranks that.
+
+### What remains
+
+- A former admin keeps its power over each device that has not heard of the demotion. A removal that it gets to such an admin stays; one that it gets to
+  another member is disputed. Without an order, this cannot be told from a change that was made a second earlier.
+- A stolen device can make its account leave, also after its revocation, if a member passes the record on. Voiding departures would let anyone who has left return by revoking its own device.
+- Rule 8 does not bound departures. A device must refuse that of an account which no record has added, and keep only the highest of each account; this is not modelled.
+- An admin can suspend the group until the owner demotes it. It could also remove every member.
+- An admin that has left keeps its grant until the owner's device demotes it.
+- A device with the account key is the account, as everywhere in Vireo. If the owner's key is lost, the admins are fixed.
+
+## Keys
+
+Each sending device has one Megolm session (a *chain*) of `vodozemac` for each group. A message is encrypted as now, under a random content key, and the chain wraps only that key.
+
+```text
+head = purpose 0, the sender's device list
+part = for each of this recipient's devices that lacks the chain: Olm(group id, chain id, chain key at this index)
+tail = extension(chain id, Megolm(content key)), header(message id, token), AEAD(content key, body)
+body = group id, digest of the records, attributes, content
+associated data = "vireo/group-message/1", federation, sender, device, chain id, message id
+```
+
+`head` and `tail` are the same for all members, so that one upload can carry them. Each recipient still gets an envelope of its own, whose signature
+covers the recipient and the message key. That signature, not Megolm's, authenticates the sender, so a member cannot pass another's message to a third as new.
+
+| Rule | Reason |
+|---|---|
+| A receiver stores a chain under the signer of the envelope that brought it, and under the group id inside the Olm message. The body must name the same group. | No member can claim another's chain, or move a message to another group |
+| It shows a message only if the sender is a member in its view. For an unknown sender it first exchanges records, and then requests the message. | A new member's first message can overtake its addition |
+| It advances the chain past each message in the transaction that stores it. | A later theft of the profile reveals no deleted message. A skipped message is repaired. |
+| A sender reads its timeline, then fixes the recipients when it first seals the message, and checks rule 6 again for each envelope and resend. | A queued message does not reach a member who was removed meanwhile |
+| It starts a new chain after **any** removal, departure or revocation that it sees among the members, after 100 messages and after 7 days. | The first design rotated only for a known holder. A restored profile has forgotten to whom it gave the chain. |
+| A run of a profile gives out only a chain that it has created. It may continue an older one for the devices that have it. | A restored profile would give a new member the chain at an index that it has already used, and with it earlier messages. Reusing an index otherwise reveals nothing, because the chain wraps only random keys. |
+| A profile that detects its restore starts a new chain in every group. | Each member has advanced past a used index, and would request a repair of each such message |
+| A repair is pairwise, for an addressee that rule 6 still permits. It never resends a chain key; the next message brings the current one. | The token is the same for all members |
+| A device that revokes another sends its new list to the members of its groups. Senders also fetch each member's list daily. | Fetching 1,000 lists each minute, as for one contact, is too expensive |
+| A linked device inherits the records, the seen removals and the chains at their current index. | It reads what senders with a stale list encrypt, and nothing earlier. Its revocation rotates those chains. |
+| Receipts name ranges of a chain's indexes. | The header's previous key is per flow, and cannot be in `tail` |
+| A sender that learns of a member late tells it the key of its last message without that member, as `SentMessagesMissing` does. It sends no content. | An admin could otherwise get history for a new member by backdating the addition |
+
+A device of ae6e30d finds no key, requests the message with the token, and shows the resend as a one-to-one message.
+
+**Not provided.** A sender can give different members different content. After a theft, a chain heals only at its rotation. Each rotation costs about
+436 KB for 1,000 devices, for each sender that writes again; a short-lived sender also pays that after an addition. Advancing the chain by the clock
+would avoid the latter, but `vodozemac` cannot advance an outbound session. Relays see who gets the same body.
