@@ -180,6 +180,7 @@ impl Client {
             overdue_route_check: Mutex::new(()),
             is_outbox_idle: watch::Sender::new(false),
             outbox_wakeup: Notify::new(),
+            stored_results: watch::Sender::new(()),
             outcomes: Outcomes::new(),
             key_queries: PrioritySemaphore::new(MAX_CONCURRENT_QUERIES),
             outages: Default::default(),

@@ -124,13 +124,16 @@ impl Client {
 
     /// Waits for the result of a row that the library has written to the outbox.
     pub(crate) async fn wait_for_row(&self, id: RowId) -> Result<draft::Saved> {
+        let mut stored_results = self.context.stored_results.subscribe();
         self.context.outbox_wakeup.notify_one();
         let started_at = tokio::time::Instant::now();
         loop {
             match self.context.profile.read(move |database| load_result(database, id)).await? {
                 Some(result) => return result,
                 None => {
-                    tokio::time::sleep(RESULT_POLL_INTERVAL.min(started_at.elapsed() / 4)).await
+                    // Another process may store the result.
+                    let interval = RESULT_POLL_INTERVAL.min(started_at.elapsed() / 4);
+                    let _ = tokio::time::timeout(interval, stored_results.changed()).await;
                 }
             }
         }

@@ -43,6 +43,8 @@ pub(crate) struct Context {
     pub is_outbox_idle: watch::Sender<bool>,
     /// Notified when another task has queued a row.
     pub outbox_wakeup: Notify,
+    /// Signals that the outbox has stored results. While it has a receiver, the outbox stores each at once.
+    pub stored_results: watch::Sender<()>,
     pub outcomes: Outcomes,
     pub key_queries: PrioritySemaphore,
     /// The causes for which key queries fail.

@@ -175,7 +175,8 @@ impl Outbox {
     }
 
     fn has_waiter(&self, id: RowId) -> bool {
-        self.waiters.get(&id).into_iter().flatten().any(|waiter| !waiter.is_closed())
+        self.context.stored_results.receiver_count() > 0
+            || self.waiters.get(&id).into_iter().flatten().any(|waiter| !waiter.is_closed())
     }
 
     fn handle_completion(&mut self, completion: Completion) {
@@ -323,7 +324,10 @@ impl Outbox {
     }
 
     fn apply_output(&mut self, output: Output, waiters: Vec<Waiter>) {
-        self.results.clear();
+        if !self.results.is_empty() {
+            self.results.clear();
+            self.context.stored_results.send_replace(());
+        }
         if self.budget.is_empty() {
             // Every submitted row is finished, and the next key may be lower than a refused one.
             self.submitted_through = MessageKey::MIN;
