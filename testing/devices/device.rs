@@ -107,10 +107,6 @@ impl Device {
         let path = self.directory.join(BACKUP_FILE_NAME);
         std::fs::write(&path, []).unwrap();
         self.open_database().execute("VACUUM INTO ?", [path.to_str().unwrap()]).unwrap();
-        rusqlite::Connection::open(path)
-            .unwrap()
-            .pragma_update(None, "journal_mode", "WAL")
-            .unwrap();
     }
 
     /// Replaces the profile with the last backup. No process may be running.

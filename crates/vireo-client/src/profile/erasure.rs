@@ -11,7 +11,7 @@ use vireo_reliability::Backoff;
 
 use super::files::create_private_file;
 use super::properties::Property;
-use super::{BUSY_TIMEOUT, Profile, open_connection, run_blocking};
+use super::{BUSY_TIMEOUT, FORMAT_VERSION, Profile, open_connection, run_blocking};
 use crate::{Error, Result};
 
 impl Profile {
@@ -114,10 +114,27 @@ pub(super) fn finish_deferred_truncation(connection: &Connection) -> Result<()> 
 ///
 /// A plain `VACUUM` would write its copy, with plaintext and keys, to the system's temporary directory.
 pub(super) fn enable_shrinking(connection: &Connection, path: &Path) -> Result<()> {
+    let auto_vacuum: u8 = connection.pragma_query_value(None, "auto_vacuum", |row| row.get(0))?;
+    rebuild_if_needed(connection, path, auto_vacuum == 0)
+}
+
+/// Rebuilds a backup that `VACUUM INTO` has written, which has no write-ahead log yet. Without
+/// `secure_delete`, that statement leaves copies of rows in unused parts of pages, where no deletion reaches them.
+pub(super) fn rebuild_vacuumed_copy(connection: &Connection, path: &Path) -> Result<()> {
+    let version: usize = connection.pragma_query_value(None, "user_version", |row| row.get(0))?;
+    let is_copy = (1..=FORMAT_VERSION).contains(&version) && !has_write_ahead_log(connection)?;
+    rebuild_if_needed(connection, path, is_copy)
+}
+
+fn has_write_ahead_log(connection: &Connection) -> Result<bool> {
+    Ok(connection.pragma_query_value(None, "journal_mode", |row| row.get::<_, String>(0))? == "wal")
+}
+
+fn rebuild_if_needed(connection: &Connection, path: &Path, is_needed: bool) -> Result<()> {
     let copy_path = path.with_extension("rebuild");
     // A process that was killed during a rebuild leaves its copy.
     let _ = std::fs::remove_file(&copy_path);
-    if connection.pragma_query_value(None, "auto_vacuum", |row| row.get::<_, u8>(0))? != 0 {
+    if !is_needed {
         return Ok(());
     }
     let result = rebuild_database(connection, path, &copy_path);
@@ -135,10 +152,13 @@ fn rebuild_database(connection: &Connection, path: &Path, copy_path: &Path) -> R
     let copied_version = get_data_version()?;
     connection
         .execute("VACUUM INTO CAST(? AS TEXT)", [copy_path.as_os_str().as_encoded_bytes()])?;
+    // Without the log, no other process has opened the profile, and the write lock would block the check.
+    let is_shared = has_write_ahead_log(connection)?;
     let (copy, mut destination) = (Connection::open(copy_path)?, open_connection(path)?);
     let backup = Backup::new(&copy, &mut destination)?;
     // The first step takes the write lock, and the last one commits.
-    if backup.step(1)? == StepResult::More && get_data_version()? == copied_version {
+    if backup.step(1)? == StepResult::More && (!is_shared || get_data_version()? == copied_version)
+    {
         backup.step(-1)?;
     }
     Ok(())

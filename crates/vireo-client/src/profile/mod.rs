@@ -69,6 +69,7 @@ impl Profile {
                 Error::Profile(format!("cannot open profile {directory:?}: {error}"))
             })?;
             let writer = open_connection(&path)?;
+            erasure::rebuild_vacuumed_copy(&writer, &path)?;
             initialize_schema(&writer, &path)?;
             erasure::enable_shrinking(&writer, &path)?;
             erasure::finish_deferred_truncation(&writer)?;
@@ -284,6 +285,23 @@ mod tests {
             Ok(database.pragma_query_value(None, "journal_mode", |row| row.get::<_, String>(0))?)
         });
         assert_eq!(mode.await.unwrap(), "wal");
+    }
+
+    #[tokio::test]
+    async fn row_deleted_from_a_vacuumed_copy_leaves_its_files() {
+        let [original, copy] = [(); 2].map(|()| tempfile::tempdir().unwrap());
+        drop(Profile::open(original.path(), true).await.unwrap());
+        let database = Connection::open(original.path().join(DATABASE_FILE_NAME)).unwrap();
+        for position in 0..40 {
+            let entry = if position == 3 { "plaintext" } else { "other row" }.repeat(50);
+            database.execute("INSERT INTO history VALUES (1, ?, ?)", (position, entry)).unwrap();
+        }
+        let path = copy.path().join(DATABASE_FILE_NAME);
+        database.execute("VACUUM INTO ?", [path.to_str()]).unwrap();
+        let profile = Profile::open(copy.path(), false).await.unwrap();
+        let sql = "DELETE FROM history WHERE position = 3";
+        assert_eq!(profile.erase(|database| Ok(database.execute(sql, [])?)).await.unwrap(), 1);
+        assert!(!std::fs::read(path).unwrap().windows(9).any(|window| window == b"plaintext"));
     }
 
     #[tokio::test]
