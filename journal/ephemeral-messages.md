@@ -10,7 +10,8 @@
 | **A signed record in its own domain, encrypted for the identity keys** | No write anywhere. It has no forward secrecy, which a typing indicator can do without. |
 
 The relays verify no signature: the sender's home knows the device from its login, and the receiving device verifies. Each home asks its partition once,
-without a write, whether the account is closed or has blocked the sender. A dishonest relay can name another sender to pass a block; the device then drops the message.
+without a write, whether the account is closed or has blocked the sender. The answer waits for the partition's next commit, so for a mirror's round trip. At most 16 checks wait
+for one recipient, and further messages are dropped: a review found that a peer could otherwise fill the request queue of that account. A dishonest relay can name another sender to pass a block; the device then drops the message.
 
 Nothing redirects an ephemeral message after a move. The sender fetches the recipient's device list each minute, and that query corrects its home's route.
 Links and sessions drop these frames long before they would drop or delay a delivery.

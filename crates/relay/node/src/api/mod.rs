@@ -8,6 +8,7 @@ mod backend;
 mod certificate;
 mod config;
 mod dispatcher;
+mod ephemeral_checks;
 mod framing;
 mod handshakes;
 mod http;

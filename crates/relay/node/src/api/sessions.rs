@@ -9,6 +9,7 @@ use vireo_protocol::{
     PushSubscription, RelayFrame, Signed, TimelineEntry, encode,
 };
 
+use crate::api::ephemeral_checks::EphemeralChecks;
 use crate::api::login::Caller;
 use crate::api::metrics::ApiMetrics;
 use crate::api::session::{Session, get_cursor};
@@ -19,6 +20,7 @@ use crate::api::wake_ups::WakeUpQueue;
 pub struct Sessions {
     by_account: Arc<SessionMap>,
     pub(crate) wake_ups: WakeUpQueue,
+    pub(crate) ephemeral_checks: EphemeralChecks,
     pub(crate) metrics: Arc<ApiMetrics>,
 }
 

@@ -25,13 +25,16 @@ impl Leader {
 
     pub(super) fn deliver_ephemeral(self: &Arc<Self>, message: Signed<Ephemeral>, permit: Permit) {
         let (sender, recipient) = (message.flow.sender, message.flow.recipient);
-        if message.validate().is_ok() && self.relay.sessions.has_sessions(recipient) {
+        if message.validate().is_ok()
+            && self.relay.sessions.has_sessions(recipient)
+            && let Some(check) = self.relay.sessions.ephemeral_checks.start_check(recipient)
+        {
             let leader = self.clone();
             self.spawn_task(async move {
                 if leader.check_ephemeral(recipient, sender).await.is_ok() {
                     leader.relay.sessions.push_ephemeral(message);
                 }
-                drop(permit);
+                drop((check, permit));
             });
         }
     }
