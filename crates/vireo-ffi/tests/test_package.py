@@ -56,7 +56,9 @@ class PackageTest(unittest.IsolatedAsyncioTestCase):
         sender, device = alice.get_account_id(), alice.get_device_id()
         self.assertEqual(
             second.message,
-            vireo.Message(sender=sender, device=device, key=saved.key, content=b"\xff"),
+            vireo.Message(
+                sender=sender, device=device, key=saved.key, content=b"\xff", id=saved.message_id
+            ),
         )
         with self.assertRaises(asyncio.TimeoutError):
             await asyncio.wait_for(anext(vireo.stream_timeline(bob, second.cursor)), 0.1)
