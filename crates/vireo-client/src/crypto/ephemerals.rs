@@ -120,6 +120,8 @@ mod tests {
         assert_eq!(open(&bob, &message), Some("typing".into()));
         assert_eq!(open(&TestDevice::new_unlisted(bob.account_key.clone()), &message), None);
 
+        bob.receive_ephemeral(|ciphertext| ciphertext[1..].to_vec());
+
         let bytes = encode(&message);
         for index in 0..bytes.len() {
             let mut changed = bytes.clone();
