@@ -12,13 +12,18 @@ dropped the check at the sender's home, and was [reverted](bugs/relay/invalid-en
 | The static Diffie-Hellman secret of the two ids as the key | Rejected. It needs no request, but the relay must cache a key for each foreign device, and a miss costs a check. |
 | Trust the logged-in connection instead of a tag for the own home | Rejected. The login is not bound to the TLS session, so a proxy could fill an outbox. The tag costs 18 bytes. |
 | Verify lazily, and store the unverified signature | Rejected after a model check. A former home can have a message appended twice. |
-| **The relay derives the key from its secret and the device's id, and issues it encrypted** | Built. The relay stores nothing, and the agreement is paid once for each device and contact. |
+| **The relay derives the key from its secret and the device's id, and issues it encrypted** | Built. The relay stores nothing, and the agreement is paid once for each device and relay. |
 
 The encrypted key is safe to give to anyone, so the sender's home forwards the request, and the device never contacts a foreign relay. The mask is not
 authenticated: a wrong key only makes a tag invalid, and then the signature decides.
 
-The device stores a key for each recipient, not for each relay. It then needs no request for an account's home, and a move needs no notice: the key is
-requested again after a day, and until then the new home checks the signature. The library requests it beside the recipient's prekeys, so the first message usually has it.
+The device must also know the recipient's home.
+
+| Option | Result |
+|---|---|
+| A key for each recipient, requested by the account's id and again after a day | Built first (`73495560`). It has one request and no notice. But each new recipient costs a signature check, a request through both relays and a key agreement on each side, more than tags save. In `vireo-compare`, where each sender writes to hundreds, that is about every second message of a short run (computed). |
+| Request the home of each new recipient | Rejected. It saves the agreements, but the first message still has no tag. |
+| **Guess the last home that was learned, name it in the submit, and let the own home correct it** | Built. A right guess needs no frame, a wrong one costs one signature check, and a move is corrected with the next message. It adds 34 bytes to a submit, and one read of the route cache. |
 
 **The tag is stored in the outbox row.** The first design kept it in memory. But a relay that falls behind reads its messages from disk, so its peers would have paid for the
 signatures again exactly under overload. It also tells the home which envelopes can still be appended, which the next section needs.
@@ -61,8 +66,8 @@ within [that check's windows](../docs/promises.md#former-homes) it can add an un
 ## A wrong guess in the library
 
 The profile first stored the keys at once after each change, and then at most every 5 s. A command that sends one message got its home's key first, stored the other as
-requested, and exited. The next commands then sent no tag for a minute. Now `close` stores the keys, and unanswered requests are not stored.
+requested, and exited. The next commands then sent no tag for a minute. Now `close` stores the keys, and a request is no part of the cache.
 
 ## Measurements
 
-The driver's devices fetch their keys during the setup, and drop the recipient's before every 20th message. That message pays a signature check, a request through both relays and a key agreement.
+The driver's devices fetch their keys during the setup, and drop that of the recipient's home before every 20th message. That message pays a signature check, a request through both relays and a key agreement.

@@ -1,9 +1,9 @@
 //! A MAC tag replaces an envelope's signature check, and gives no relay a way to forge a message.
 
 use vireo_protocol::{
-    AccountId, AccountRequest, DeliverExtension, Envelope, ErrorCode, ExpiryReason, Extensions,
-    FlowOperation, MessageKey, MessageStatus, Request, Signature, Submit, SubmitExtension, TagKey,
-    Timestamp, Verdict, call,
+    AccountRequest, DeliverExtension, Envelope, ErrorCode, ExpiryReason, Extensions, FlowOperation,
+    MessageKey, MessageStatus, Request, Signature, Submit, SubmitExtension, TagKey, Timestamp,
+    Verdict, call,
 };
 
 use crate::support::{RawPeer, RawSocket, TestAccount, TestFederation, generate_texts, wait_until};
@@ -19,8 +19,9 @@ async fn session_fetches_each_key_once_and_both_homes_accept_its_tags() {
     })
     .await;
     let initial_counts = [count_tags(0).await, count_tags(1).await];
-    alice.send_texts(bob.id, &generate_texts("tagged", 19)).await;
+    alice.send_texts(bob.id, &generate_texts("tagged", 18)).await;
     alice.deliver_text(bob.id, "last").await;
+    alice.deliver_text(federation.create_account(1).await.id, "to another account").await;
     for index in [0, 1] {
         assert!(count_tags(index).await >= initial_counts[index] + 20);
         assert_eq!(read_counter(&federation, index, "issued_tag_keys").await, 1);
@@ -30,6 +31,11 @@ async fn session_fetches_each_key_once_and_both_homes_accept_its_tags() {
     bob.move_to(federation.get_relay(2).id).await.unwrap();
     alice.deliver_text(bob.id, "moved").await;
     assert_eq!(count_tags(2).await, 0);
+    wait_until(async || {
+        alice.deliver_text(bob.id, "corrected").await;
+        count_tags(2).await > 0
+    })
+    .await;
 }
 
 #[tokio::test]
@@ -47,7 +53,11 @@ async fn profile_keeps_the_keys_for_later_processes() {
         read_counter(&federation, 1, "issued_tag_keys").await
     };
     // A process can exit before it has stored a key.
-    wait_until(async || send_message().await == send_message().await).await;
+    wait_until(async || {
+        send_message().await;
+        read_counter(&federation, 1, "accepted_tags").await > 0
+    })
+    .await;
     let tag_count = read_counter(&federation, 1, "accepted_tags").await;
     assert_eq!(send_message().await, send_message().await);
     assert!(read_counter(&federation, 1, "accepted_tags").await >= tag_count + 2);
@@ -57,7 +67,7 @@ async fn profile_keeps_the_keys_for_later_processes() {
 async fn former_home_cannot_reuse_a_tag_for_a_modified_envelope() {
     let federation = TestFederation::start(2).await;
     let (alice, bob) = (federation.create_account(0).await, federation.create_account(1).await);
-    let [home_key, recipient_key] = fetch_keys(&federation, &alice, bob.id).await;
+    let [home_key, recipient_key] = fetch_keys(&federation, &alice).await;
     let envelope = alice.sign_envelope(bob.id, generate_key(), "authentic");
     let tag = recipient_key.compute_tag(&envelope);
     let mut peer = RawPeer::replace_relay(&federation, 0, 1).await;
@@ -84,7 +94,7 @@ async fn former_home_cannot_reuse_a_tag_for_a_modified_envelope() {
 async fn invalid_signature_has_a_true_outcome_with_any_tags() {
     let federation = TestFederation::start(3).await;
     let (alice, bob) = (federation.create_account(0).await, federation.create_account(1).await);
-    let [home_key, recipient_key] = fetch_keys(&federation, &alice, bob.id).await;
+    let [home_key, recipient_key] = fetch_keys(&federation, &alice).await;
     let mut socket = RawSocket::log_in(federation.get_relay(0), &alice).await.unwrap();
     let mut last_key = MessageKey::MIN;
     let mut submit_invalid = async |text, home_key: TagKey, recipient_key: Option<TagKey>| {
@@ -113,27 +123,24 @@ async fn invalid_signature_has_a_true_outcome_with_any_tags() {
 
 #[tokio::test]
 async fn key_of_another_relay_needs_a_login() {
-    let federation = TestFederation::start(1).await;
+    let federation = TestFederation::start(2).await;
     let alice = federation.create_account(0).await;
     let mut socket = RawSocket::connect(federation.get_relay(0)).await;
-    let request = call::get_tag_key(alice.device_key.to_id(), Some(alice.id)).request;
+    let request = call::get_tag_key(alice.device_key.to_id(), federation.get_relay(1).id).request;
     assert_eq!(socket.send_request(request).await.unwrap_err().code, ErrorCode::Unauthorized);
 }
 
-/// Returns the keys of the device of `account` for its home, relay 0, and for the home of `recipient`.
-async fn fetch_keys(
-    federation: &TestFederation,
-    account: &TestAccount,
-    recipient: AccountId,
-) -> [TagKey; 2] {
+/// Returns the keys of the device of `account` for its home, relay 0, and for relay 1.
+async fn fetch_keys(federation: &TestFederation, account: &TestAccount) -> [TagKey; 2] {
     federation.wait_for_descriptors().await;
     let mut socket = RawSocket::log_in(federation.get_relay(0), account).await.unwrap();
-    let mut fetch_key = async |recipient| {
-        let request = call::get_tag_key(account.device_key.to_id(), recipient).request;
+    let mut fetch_key = async |index| {
+        let request =
+            call::get_tag_key(account.device_key.to_id(), federation.get_relay(index).id).request;
         let key = socket.send_request(request).await.unwrap().into_tag_key().unwrap();
         key.decrypt(federation.client.id(), &account.device_key).unwrap()
     };
-    [fetch_key(None).await, fetch_key(Some(recipient)).await]
+    [fetch_key(0).await, fetch_key(1).await]
 }
 
 fn generate_key() -> MessageKey {

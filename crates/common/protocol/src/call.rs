@@ -1,8 +1,8 @@
 //! The requests of a device, each paired with the type of its result.
 
 use crate::{
-    AccountId, AccountInfo, AccountRequest, AccountResponse, ApiError, DeviceId, EncryptedTagKey,
-    Ephemeral, ErrorCode, InitialSettings, KeyBundle, KeyQuery, Login, MessageKey, MessageStatus,
+    AccountInfo, AccountRequest, AccountResponse, ApiError, DeviceId, EncryptedTagKey, Ephemeral,
+    ErrorCode, InitialSettings, KeyBundle, KeyQuery, Login, MessageKey, MessageStatus,
     MoveOrRecover, Placement, PlacementStatus, ReadTimeline, RelayDescriptor, RelayId, Request,
     Response, SettingsPage, SettingsQuery, Signed, StandbyPolicy, Submit, TimelinePage, Timestamp,
 };
@@ -94,11 +94,8 @@ pub fn get_keys(query: KeyQuery) -> Call<KeyBundle> {
 }
 
 /// [`Request::GetTagKey`].
-pub fn get_tag_key(device: DeviceId, recipient: Option<AccountId>) -> Call<EncryptedTagKey> {
-    Call {
-        request: Request::GetTagKey { device, recipient },
-        parse_response: Response::into_tag_key,
-    }
+pub fn get_tag_key(device: DeviceId, relay: RelayId) -> Call<EncryptedTagKey> {
+    Call { request: Request::GetTagKey { device, relay }, parse_response: Response::into_tag_key }
 }
 
 /// [`Request::SendEphemeral`].

@@ -110,6 +110,14 @@ impl Submit {
         })
     }
 
+    /// Returns the relay that the device takes for the recipient's home.
+    pub fn get_recipient_home(&self) -> Option<RelayId> {
+        self.extensions.iter().find_map(|extension| match *extension {
+            SubmitExtension::RecipientHome(home) => Some(home),
+            _ => None,
+        })
+    }
+
     /// Returns the tag for the recipient's home.
     pub fn get_recipient_tag(&self) -> Option<Tag> {
         self.extensions.iter().find_map(|extension| match *extension {
@@ -126,6 +134,9 @@ pub enum SubmitExtension {
     HomeTag(Tag),
     /// Its tag for the recipient's home.
     RecipientTag(Tag),
+    /// The relay that the device takes for the recipient's home. If the sender's home knows another,
+    /// it sends [`crate::RelayFrame::RecipientHome`].
+    RecipientHome(RelayId),
 }
 
 /// A position in a timeline; position 0 precedes the first entry.

@@ -74,8 +74,8 @@ pub enum Request {
     GetTagKey {
         /// The device.
         device: DeviceId,
-        /// The account whose home is to issue the key, which needs a login; none for this relay.
-        recipient: Option<AccountId>,
+        /// The relay that is to issue the key. Another than this one needs a login.
+        relay: RelayId,
     },
     /// Forwards a message of the logged-in device to the recipient's subscribed devices, once. Needs protocol
     /// version 4. Answered with `Account(Done)`.
@@ -141,6 +141,13 @@ pub enum RelayFrame {
     Closing(ApiError),
     /// An unverified message that no timeline has. Needs protocol version 4.
     Ephemeral(Box<Signed<Ephemeral>>),
+    /// Corrects the [`crate::SubmitExtension::RecipientHome`] of a submit.
+    RecipientHome {
+        /// The recipient.
+        recipient: AccountId,
+        /// Its home, as far as this relay knows.
+        home: RelayId,
+    },
 }
 
 /// A relay's description of itself.

@@ -19,8 +19,13 @@ fn key_tag_and_frames_have_fixed_bytes() {
         encode(&key),
         encode(&tag),
         encode(&submit).split_off(plain_length),
-        encode(&Request::GetTagKey { device, recipient: None }),
+        encode(&Request::GetTagKey { device, relay: encrypted_key.relay }),
         encode(&Response::TagKey(encrypted_key)),
+        encode(&SubmitExtension::RecipientHome(encrypted_key.relay)),
+        encode(&RelayFrame::RecipientHome {
+            recipient: envelope.message.flow.recipient,
+            home: encrypted_key.relay,
+        }),
         encode(&LinkFrame::TagKeyRequest(5, device)),
         encode(&LinkFrame::TagKeyResponse(5, Some(encrypted_key))),
     ];
@@ -28,8 +33,10 @@ fn key_tag_and_frames_have_fixed_bytes() {
         f34db4089b9f2015ec87ee2227cb99b24ed20168bedced2c7dacce75672e9d39
         aa352350b3c9ed8e0095dcf02ffc074e
         0100aa352350b3c9ed8e0095dcf02ffc074e0101aa352350b3c9ed8e0095dcf02ffc074e
-        0c8139770ea87d175f56a35466c34c7ecccb8d8a91b4ee37a25df60f5b8fc9b39400
+        0c8139770ea87d175f56a35466c34c7ecccb8d8a91b4ee37a25df60f5b8fc9b394ed4928c628d1c2c6eae90338905995612959273a5c63f93636c14614ac8737d1
         04ed4928c628d1c2c6eae90338905995612959273a5c63f93636c14614ac8737d19b4c44824e1af54544ecc7394084bf0e7ca067f5c056f7851b5112655d5f118d
+        02ed4928c628d1c2c6eae90338905995612959273a5c63f93636c14614ac8737d1
+        078a875fff1eb38451577acd5afee405456568dd7c89e090863a0557bc7af49f17ed4928c628d1c2c6eae90338905995612959273a5c63f93636c14614ac8737d1
         0b058139770ea87d175f56a35466c34c7ecccb8d8a91b4ee37a25df60f5b8fc9b394
         0c0501ed4928c628d1c2c6eae90338905995612959273a5c63f93636c14614ac8737d19b4c44824e1af54544ecc7394084bf0e7ca067f5c056f7851b5112655d5f118d"#]].assert_eq(&lines.map(hex::encode).join("\n"));
 }

@@ -9,8 +9,8 @@ use tokio::time::{Instant, sleep, timeout_at};
 use vireo_core::{Input, RequestId};
 use vireo_protocol::{
     AccountId, AccountRequest, ApiError, DeviceId, EncryptedTagKey, Ephemeral, ErrorCode,
-    InitialSettings, KeyBundle, KeyQuery, MoveOrRecover, Placement, Receipt, RelayInfo, Signed,
-    Timestamp,
+    InitialSettings, KeyBundle, KeyQuery, MoveOrRecover, Placement, Receipt, RelayId, RelayInfo,
+    Signed, Timestamp,
 };
 use vireo_transport::LINK_MONITOR;
 
@@ -115,15 +115,19 @@ impl Backend for Relay {
         })
     }
 
+    fn get_cached_home(&self, account: AccountId) -> Option<RelayId> {
+        self.routes.get_route(account).map(|route| route.home)
+    }
+
     fn get_tag_key(
         &self,
         device: DeviceId,
-        recipient: Option<AccountId>,
+        relay: RelayId,
     ) -> BoxFuture<'_, Result<EncryptedTagKey, ApiError>> {
         Box::pin(async move {
-            match recipient {
-                Some(recipient) => self.get_serving_leader()?.get_tag_key(device, recipient).await,
-                None => self.issue_tag_key(device),
+            match relay == self.id {
+                true => self.issue_tag_key(device),
+                false => self.get_serving_leader()?.get_tag_key(device, relay).await,
             }
         })
     }

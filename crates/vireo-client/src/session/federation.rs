@@ -104,7 +104,7 @@ impl Federation {
         relay: RelayId,
         device_key: &SecretKey,
     ) -> Result<vireo_protocol::TagKey> {
-        let call = call::get_tag_key(device_key.to_id(), None);
+        let call = call::get_tag_key(device_key.to_id(), relay);
         let key = self.get_shared_connection(relay).send_request(call).await?;
         let key = key.decrypt(self.id(), device_key);
         key.ok_or_else(|| Error::RelayMisbehaved("the tag key names no usable relay id".into()))

@@ -69,7 +69,12 @@ pub(super) enum SocketEvent {
 impl SocketEvent {
     /// Returns whether the event shows that the relay serves. A receipt also precedes a pong.
     pub fn is_progress(&self) -> bool {
-        !matches!(self, Self::Ping | Self::Pong | Self::Frame(RelayFrame::Receipt(_)))
+        !matches!(
+            self,
+            Self::Ping
+                | Self::Pong
+                | Self::Frame(RelayFrame::Receipt(_) | RelayFrame::RecipientHome { .. })
+        )
     }
 }
 

@@ -1,8 +1,10 @@
 //! The keys with which a device tags its envelopes, so that relays need not verify their signatures.
 //!
 //! No submit waits for a key. One that lacks a key is sent without that tag, and starts a request.
+//! Nor does the device look a recipient's home up: it guesses, and its own home corrects it.
 
 use std::collections::HashMap;
+use std::hash::Hash;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
@@ -10,19 +12,20 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::sync::Notify;
+use tokio::time::Instant;
 use vireo_protocol::{
     AccountId, EncryptedTagKey, FederationId, RelayId, Request, SecretKey, Submit, SubmitExtension,
-    TagKey, Timestamp,
+    TagKey,
 };
 
-/// One device's tag keys, which outlast its sessions. Clones share them.
+/// One device's tag keys and its recipients' homes, which outlast its sessions. Clones share them.
 #[derive(Clone, Debug, Default)]
 pub struct TagKeyCache(Arc<Shared>);
 
 #[derive(Debug, Default)]
 struct Shared {
-    keys: Mutex<TagKeys>,
-    /// Whether a key has been added since [`TagKeyCache::take_changed_keys`].
+    content: Mutex<TagKeys>,
+    /// Whether a key or a home has been added since [`TagKeyCache::take_changed_keys`].
     is_changed: AtomicBool,
     changed: Notify,
 }
@@ -30,53 +33,47 @@ struct Shared {
 /// The content of a [`TagKeyCache`].
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct TagKeys {
-    home: Option<(RelayId, TagKey)>,
-    recipients: HashMap<AccountId, RecipientKey>,
-}
-
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-struct RecipientKey {
-    /// None until a request has succeeded.
-    key: Option<TagKey>,
-    /// When to request it again, because the recipient may have moved.
-    refresh_at: Timestamp,
+    keys: HashMap<RelayId, TagKey>,
+    homes: HashMap<AccountId, RelayId>,
+    /// The guess for a new recipient. Most accounts are on a few large relays.
+    last_reported_home: Option<RelayId>,
 }
 
 impl TagKeyCache {
-    pub(crate) fn new(keys: TagKeys) -> Self {
-        Self(Arc::new(Shared { keys: Mutex::new(keys), ..Shared::default() }))
+    pub(crate) fn new(content: TagKeys) -> Self {
+        Self(Arc::new(Shared { content: Mutex::new(content), ..Shared::default() }))
     }
 
-    /// Stores the key that the device's own `home` has issued.
-    pub fn insert_home_key(&self, home: RelayId, key: TagKey) {
-        self.0.keys.lock().home = Some((home, key));
+    /// Stores the key that `relay` has issued.
+    pub fn insert_key(&self, relay: RelayId, key: TagKey) {
+        insert_bounded(&mut self.0.content.lock().keys, relay, key);
         self.record_change();
     }
 
-    /// Stores the key that the home of `recipient` has issued at `now`.
-    pub fn insert_recipient_key(&self, recipient: AccountId, key: TagKey, now: Timestamp) {
-        let entry = RecipientKey { key: Some(key), refresh_at: now + REFRESH_INTERVAL };
-        self.0.keys.lock().insert_entry(recipient, entry);
+    /// Stores the `home` of `recipient`.
+    pub fn insert_home(&self, recipient: AccountId, home: RelayId) {
+        let mut content = self.0.content.lock();
+        insert_bounded(&mut content.homes, recipient, home);
+        content.last_reported_home = Some(home);
         self.record_change();
     }
 
-    /// Drops the key for `recipient`, so that the next message is like a first one.
+    /// Drops the key of the home of `recipient`, as if the device had never written to that relay.
     #[cfg(feature = "load-driver")]
     pub fn remove_recipient_key(&self, recipient: AccountId) {
-        self.0.keys.lock().recipients.remove(&recipient);
+        let mut content = self.0.content.lock();
+        if let Some(home) = content.homes.get(&recipient).copied().or(content.last_reported_home) {
+            content.keys.remove(&home);
+        }
     }
 
     pub(crate) async fn wait_for_change(&self) {
         self.0.changed.notified().await
     }
 
-    /// Returns all keys if one has been added since the last call. It omits the requests without an
-    /// answer, so that the next process repeats them.
+    /// Returns the content if a key or a home has been added since the last call.
     pub(crate) fn take_changed_keys(&self) -> Option<TagKeys> {
-        let is_changed = self.0.is_changed.swap(false, Ordering::Relaxed);
-        let mut keys = is_changed.then(|| self.0.keys.lock().clone())?;
-        keys.recipients.retain(|_, entry| entry.key.is_some());
-        Some(keys)
+        self.0.is_changed.swap(false, Ordering::Relaxed).then(|| self.0.content.lock().clone())
     }
 
     fn record_change(&self) {
@@ -85,82 +82,67 @@ impl TagKeyCache {
     }
 }
 
-impl TagKeys {
-    fn insert_entry(&mut self, recipient: AccountId, entry: RecipientKey) {
-        if self.recipients.len() >= MAX_RECIPIENT_COUNT && !self.recipients.contains_key(&recipient)
-        {
-            // The order of a hash map is arbitrary, so this evicts a random eighth.
-            let mut index = 0;
-            self.recipients.retain(|_, _| {
-                index += 1;
-                index % 8 != 0
-            });
-        }
-        self.recipients.insert(recipient, entry);
-    }
-}
-
 /// Tags the submits of a session, and requests the keys that they lack.
 pub(super) struct Tagger {
     cache: TagKeyCache,
     /// The connection's relay, if it has protocol version 4.
     home: Option<RelayId>,
-    /// Each connection requests its relay's key at most once.
-    is_home_key_requested: bool,
-    /// The recipients whose keys are to be requested; none stands for the home's own key.
-    unsent: Vec<Option<AccountId>>,
-    unanswered: Vec<(u64, Option<AccountId>)>,
+    /// The requests of this connection that have brought no key yet.
+    requests: Vec<(RelayId, RequestState)>,
+}
+
+#[derive(Clone, Copy, PartialEq)]
+enum RequestState {
+    Unsent,
+    /// With its request id.
+    Unanswered(u64),
+    /// With the time from which it may be repeated.
+    Refused(Instant),
 }
 
 impl Tagger {
     pub fn new(cache: TagKeyCache) -> Self {
-        Self {
-            cache,
-            home: None,
-            is_home_key_requested: false,
-            unsent: Vec::new(),
-            unanswered: Vec::new(),
-        }
+        Self { cache, home: None, requests: Vec::new() }
     }
 
     /// `home` is none for a relay that does not support tags.
     pub fn start_connection(&mut self, home: Option<RelayId>) {
-        *self = Self { home, ..Self::new(self.cache.clone()) };
+        (self.home, self.requests) = (home, Vec::new());
     }
 
-    /// Returns the device's keys for its home and for `recipient`, and queues a request for each that
-    /// is missing or old. `now` is the home's time.
-    pub fn prepare_keys(&mut self, recipient: AccountId, now: Timestamp) -> [Option<TagKey>; 2] {
-        let Some(home) = self.home else { return [None; 2] };
-        let mut keys = self.cache.0.keys.lock();
-        let home_key = keys.home.filter(|(relay, _)| *relay == home).map(|(_, key)| key);
-        if home_key.is_none() && !std::mem::replace(&mut self.is_home_key_requested, true) {
-            self.unsent.push(None);
-        }
-        let entry = keys.recipients.get(&recipient).copied();
-        let recipient_key = entry.and_then(|entry| entry.key);
-        // A later time was stored before a step of the clock.
-        let is_fresh = |time| now < time && time <= now + 2 * REFRESH_INTERVAL;
-        if !entry.is_some_and(|entry| is_fresh(entry.refresh_at))
-            && self.unsent.len() + self.unanswered.len() < MAX_REQUEST_COUNT
-        {
-            keys.insert_entry(
-                recipient,
-                RecipientKey { key: recipient_key, refresh_at: now + RETRY_INTERVAL },
-            );
-            self.unsent.push(Some(recipient));
-        }
-        [home_key, recipient_key]
+    /// Adds the tags for which the device has keys, and queues a request for each other key.
+    pub fn add_tags(&mut self, submit: &mut Submit, now: Instant) {
+        let Some(home) = self.home else { return };
+        let (recipient, mut content) =
+            (submit.envelope.message.flow.recipient, self.cache.0.content.lock());
+        let recipient_home = content.homes.get(&recipient).copied().unwrap_or_else(|| {
+            // A right guess is never reported, and the next one may differ.
+            let guess = content.last_reported_home.unwrap_or(home);
+            insert_bounded(&mut content.homes, recipient, guess);
+            guess
+        });
+        let keys = [home, recipient_home].map(|relay| (relay, content.keys.get(&relay).copied()));
+        drop(content);
+        let [home_tag, recipient_tag] = keys.map(|(relay, key)| {
+            if key.is_none() {
+                self.queue_request(relay, now);
+            }
+            key.map(|key| key.compute_tag(&submit.envelope))
+        });
+        let extensions = [
+            home_tag.map(SubmitExtension::HomeTag),
+            recipient_tag.map(SubmitExtension::RecipientTag),
+            Some(SubmitExtension::RecipientHome(recipient_home)),
+        ];
+        submit.extensions = extensions.into_iter().flatten().collect();
     }
 
-    /// Adds the tags for which the device has keys.
-    pub fn add_tags(&mut self, submit: &mut Submit, now: Timestamp) {
-        let [home_key, recipient_key] =
-            self.prepare_keys(submit.envelope.message.flow.recipient, now);
-        let compute_tag = |key: TagKey| key.compute_tag(&submit.envelope);
-        let home_tag = home_key.map(compute_tag).map(SubmitExtension::HomeTag);
-        let recipient_tag = recipient_key.map(compute_tag).map(SubmitExtension::RecipientTag);
-        submit.extensions = home_tag.into_iter().chain(recipient_tag).collect();
+    /// Stores a home that the relay has reported, and requests its key unless the device has it.
+    pub fn handle_recipient_home(&mut self, recipient: AccountId, home: RelayId, now: Instant) {
+        self.cache.insert_home(recipient, home);
+        if !self.cache.0.content.lock().keys.contains_key(&home) {
+            self.queue_request(home, now);
+        }
     }
 
     /// Passes each request that is due to `transmit`, which returns its request id.
@@ -169,14 +151,16 @@ impl Tagger {
         device_key: &SecretKey,
         mut transmit: impl FnMut(Request) -> u64,
     ) {
-        for recipient in self.unsent.drain(..) {
-            let request = Request::GetTagKey { device: device_key.to_id(), recipient };
-            self.unanswered.push((transmit(request), recipient));
+        for &mut (relay, ref mut state) in &mut self.requests {
+            if *state == RequestState::Unsent {
+                let request = Request::GetTagKey { device: device_key.to_id(), relay };
+                *state = RequestState::Unanswered(transmit(request));
+            }
         }
     }
 
     pub fn is_unanswered(&self, request_id: u64) -> bool {
-        self.unanswered.iter().any(|(id, _)| *id == request_id)
+        self.find_request(request_id).is_some()
     }
 
     /// `key` is none if the request was refused.
@@ -186,28 +170,45 @@ impl Tagger {
         key: Option<EncryptedTagKey>,
         federation: FederationId,
         device_key: &SecretKey,
-        now: Timestamp,
+        now: Instant,
     ) {
-        let request = self.unanswered.extract_if(.., |(id, _)| *id == request_id).next();
-        let key = key.and_then(|key| Some((key.relay, key.decrypt(federation, device_key)?)));
-        match (request, key) {
-            (Some((_, Some(recipient))), Some((_, key))) => {
-                self.cache.insert_recipient_key(recipient, key, now)
-            }
-            (Some((_, None)), Some((home, key))) => self.cache.insert_home_key(home, key),
-            _ => {}
+        let Some(index) = self.find_request(request_id) else { return };
+        match key.and_then(|key| key.decrypt(federation, device_key)) {
+            Some(key) => self.cache.insert_key(self.requests.swap_remove(index).0, key),
+            None => self.requests[index].1 = RequestState::Refused(now + RETRY_INTERVAL),
+        }
+    }
+
+    fn find_request(&self, request_id: u64) -> Option<usize> {
+        self.requests.iter().position(|(_, state)| *state == RequestState::Unanswered(request_id))
+    }
+
+    fn queue_request(&mut self, relay: RelayId, now: Instant) {
+        self.requests
+            .retain(|(_, state)| !matches!(state, RequestState::Refused(time) if *time <= now));
+        if self.requests.len() < MAX_REQUEST_COUNT
+            && self.requests.iter().all(|(other, _)| *other != relay)
+        {
+            self.requests.push((relay, RequestState::Unsent));
         }
     }
 }
 
-/// 2% of all accounts move in a day, so 1% of the keys are those of a former home.
-const REFRESH_INTERVAL: Duration = Duration::from_hours(24);
-/// After a request that was refused or lost.
+fn insert_bounded<K: Eq + Hash, V>(map: &mut HashMap<K, V>, key: K, value: V) {
+    if map.len() >= MAX_ENTRY_COUNT && !map.contains_key(&key) {
+        // The order of a hash map is arbitrary, so this evicts a random eighth.
+        let mut indexes = 1..;
+        map.retain(|_, _| indexes.next().is_some_and(|index: usize| !index.is_multiple_of(8)));
+    }
+    map.insert(key, value);
+}
+
+/// After a refusal, as for a relay that is unreachable or has protocol version 3.
 const RETRY_INTERVAL: Duration = Duration::from_mins(1);
-/// Of one session. A later message starts the request that this omits.
-const MAX_REQUEST_COUNT: usize = 16;
-/// About 280 KiB in a profile.
-const MAX_RECIPIENT_COUNT: usize = 4096;
+/// Unanswered or recently refused. A later message starts the request that this omits.
+const MAX_REQUEST_COUNT: usize = 32;
+/// Of the keys, and of the homes: 256 KiB of each in a profile.
+const MAX_ENTRY_COUNT: usize = 4096;
 
 #[cfg(test)]
 mod tests {
@@ -216,72 +217,104 @@ mod tests {
     use super::*;
 
     const FEDERATION: FederationId = FederationId([1; 32]);
-    const START_TIME: Timestamp = Timestamp(1 << 40);
+    const DEVICE_SEED: [u8; 32] = [0; 32];
 
-    /// Returns how many tags the submit has and how many requests it starts. Answers those if `is_answered`.
-    fn send_message(
-        tagger: &mut Tagger,
-        recipient_index: u16,
-        now: Timestamp,
-        is_answered: bool,
-    ) -> (usize, usize) {
-        let device_key = SecretKey::from_seed([2; 32]);
-        let mut recipient = AccountId([0; 32]);
-        recipient.0[..2].copy_from_slice(&recipient_index.to_le_bytes());
-        let flow = FlowId { sender: AccountId([3; 32]), device: device_key.to_id(), recipient };
-        let message = Message { flow, key: MessageKey::MIN, ciphertext: "text".into() };
-        let mut submit = Submit::new(Envelope::sign(message, FEDERATION, &device_key), None, 1);
+    #[test]
+    fn key_is_requested_once_for_all_recipients_of_a_relay() {
+        let (mut tagger, now) = (create_tagger(), Instant::now());
+        assert_eq!(send_message(&mut tagger, 0, now), (0, create_relay(1)));
+        assert_eq!(answer_requests(&mut tagger, true, now), 1);
+        tagger.handle_recipient_home(create_account(0), create_relay(2), now);
+        assert_eq!(send_message(&mut tagger, 0, now), (1, create_relay(2)));
+        assert_eq!(answer_requests(&mut tagger, true, now), 1);
+        assert_eq!(send_message(&mut tagger, 1, now), (2, create_relay(2)));
+        // A correction for one recipient leaves the right guess for another.
+        tagger.handle_recipient_home(create_account(0), create_relay(1), now);
+        assert_eq!(send_message(&mut tagger, 0, now), (2, create_relay(1)));
+        assert_eq!(send_message(&mut tagger, 1, now), (2, create_relay(2)));
+        assert_eq!(answer_requests(&mut tagger, true, now), 0);
+    }
+
+    #[test]
+    fn refused_request_is_repeated_after_an_interval() {
+        let (mut tagger, now) = (create_tagger(), Instant::now());
+        for (time, expected) in [(now, 1), (now + RETRY_INTERVAL / 2, 0), (now + RETRY_INTERVAL, 1)]
+        {
+            send_message(&mut tagger, 0, time);
+            assert_eq!(answer_requests(&mut tagger, false, time), expected);
+        }
+    }
+
+    #[test]
+    fn home_of_version_3_gets_no_extension_and_no_request() {
+        let (mut tagger, mut submit) = (Tagger::new(TagKeyCache::default()), create_submit(0));
+        tagger.add_tags(&mut submit, Instant::now());
+        assert!(submit.extensions.is_empty());
+        assert_eq!(answer_requests(&mut tagger, true, Instant::now()), 0);
+    }
+
+    #[test]
+    fn requests_and_homes_are_bounded() {
+        let (mut tagger, now) = (create_tagger(), Instant::now());
+        for index in 0..MAX_ENTRY_COUNT as u16 + 100 {
+            tagger.handle_recipient_home(create_account(index), RelayId([index as u8; 32]), now);
+        }
+        assert_eq!(answer_requests(&mut tagger, false, now), MAX_REQUEST_COUNT);
+        assert!(tagger.cache.0.content.lock().homes.len() <= MAX_ENTRY_COUNT);
+    }
+
+    /// Returns the number of the submit's tags, which must be valid, and the home that it names.
+    fn send_message(tagger: &mut Tagger, recipient_index: u16, now: Instant) -> (usize, RelayId) {
+        let mut submit = create_submit(recipient_index);
         tagger.add_tags(&mut submit, now);
-        let issuer = TagIssuer::new(FEDERATION, &SecretKey::from_seed([4; 32]));
-        for tag in submit.get_home_tag().into_iter().chain(submit.get_recipient_tag()) {
-            assert!(issuer.is_tag_valid(&submit.envelope, tag));
+        let home = submit.get_recipient_home().unwrap();
+        for (relay, tag) in
+            [(create_relay(1), submit.get_home_tag()), (home, submit.get_recipient_tag())]
+        {
+            assert!(tag.is_none_or(|tag| find_issuer(relay).is_tag_valid(&submit.envelope, tag)));
         }
-        let mut request_ids = Vec::new();
-        tagger.poll_transmit(&device_key, |_| {
-            request_ids.push(rand::random());
-            request_ids[request_ids.len() - 1]
+        (submit.extensions.len() - 1, home)
+    }
+
+    /// Returns the number of requests.
+    fn answer_requests(tagger: &mut Tagger, is_granted: bool, now: Instant) -> usize {
+        let (device_key, mut requests) = (SecretKey::from_seed(DEVICE_SEED), Vec::new());
+        tagger.poll_transmit(&device_key, |request| {
+            requests.push(request);
+            requests.len() as u64
         });
-        for &id in request_ids.iter().filter(|_| is_answered) {
-            tagger.handle_response(id, issuer.issue_key(flow.device), FEDERATION, &device_key, now);
+        for (request_id, request) in (1..).zip(&requests) {
+            let Request::GetTagKey { device, relay } = *request else { panic!("{request:?}") };
+            let key = is_granted.then(|| find_issuer(relay).issue_key(device).unwrap());
+            tagger.handle_response(request_id, key, FEDERATION, &device_key, now);
         }
-        (submit.extensions.len(), request_ids.len())
+        requests.len()
     }
 
     fn create_tagger() -> Tagger {
         let mut tagger = Tagger::new(TagKeyCache::default());
-        tagger.start_connection(Some(SecretKey::from_seed([4; 32]).to_id()));
+        tagger.start_connection(Some(create_relay(1)));
         tagger
     }
 
-    #[test]
-    fn key_is_requested_once_a_day_and_used_meanwhile() {
-        let (mut tagger, next_day) = (create_tagger(), START_TIME + REFRESH_INTERVAL);
-        assert_eq!(send_message(&mut tagger, 0, START_TIME, true), (0, 2));
-        assert_eq!(send_message(&mut tagger, 0, START_TIME, true), (2, 0));
-        assert_eq!(send_message(&mut tagger, 0, next_day, false), (2, 1));
-        assert_eq!(send_message(&mut tagger, 0, next_day, false), (2, 0));
-        assert_eq!(send_message(&mut tagger, 0, next_day + RETRY_INTERVAL, false), (2, 1));
+    fn create_submit(recipient_index: u16) -> Submit {
+        let (device_key, recipient) =
+            (SecretKey::from_seed(DEVICE_SEED), create_account(recipient_index));
+        let flow = FlowId { sender: AccountId([3; 32]), device: device_key.to_id(), recipient };
+        let message = Message { flow, key: MessageKey::MIN, ciphertext: "text".into() };
+        Submit::new(Envelope::sign(message, FEDERATION, &device_key), None, 1)
     }
 
-    #[test]
-    fn other_home_gets_no_home_tag_and_an_old_one_nothing() {
-        let mut tagger = create_tagger();
-        send_message(&mut tagger, 0, START_TIME, true);
-        tagger.start_connection(Some(RelayId([5; 32])));
-        assert_eq!(send_message(&mut tagger, 0, START_TIME, false), (1, 1));
-        tagger.start_connection(None);
-        assert_eq!(send_message(&mut tagger, 0, START_TIME, false), (0, 0));
+    fn create_account(index: u16) -> AccountId {
+        AccountId(std::array::from_fn(|byte_index| index.to_le_bytes()[byte_index % 2]))
     }
 
-    #[test]
-    fn requests_and_keys_are_bounded() {
-        let mut tagger = create_tagger();
-        let counts = (0..100).map(|index| send_message(&mut tagger, index, START_TIME, false).1);
-        assert_eq!(counts.sum::<usize>(), MAX_REQUEST_COUNT);
-        let mut tagger = create_tagger();
-        for index in 0..MAX_RECIPIENT_COUNT as u16 + 100 {
-            send_message(&mut tagger, index, START_TIME, true);
-        }
-        assert!(tagger.cache.0.keys.lock().recipients.len() <= MAX_RECIPIENT_COUNT);
+    fn create_relay(seed: u8) -> RelayId {
+        SecretKey::from_seed([seed; 32]).to_id()
+    }
+
+    fn find_issuer(relay: RelayId) -> TagIssuer {
+        let seed = (1..=2).find(|&seed| create_relay(seed) == relay).unwrap();
+        TagIssuer::new(FEDERATION, &SecretKey::from_seed([seed; 32]))
     }
 }

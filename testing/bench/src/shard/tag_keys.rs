@@ -1,12 +1,12 @@
 //! The tag keys of the devices. A real device has those of its contacts from earlier days, so the
-//! setup fetches them. It lacks the key for a new contact, so the load phase drops some.
+//! setup fetches them. It lacks the key of a new contact's home, so the load phase drops some.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use anyhow::{Context, Result};
 use futures_util::{StreamExt, TryStreamExt, stream};
-use vireo_protocol::{ErrorCode, Timestamp};
+use vireo_protocol::ErrorCode;
 
 use super::driver::Driver;
 use crate::schedule::{AccountIndex, DeviceIndex};
@@ -17,7 +17,8 @@ pub const MISSING_KEY_INTERVAL: usize = 20;
 /// Requests in flight for each shard.
 const CONCURRENCY: usize = 256;
 const RETRY_DELAY: Duration = Duration::from_millis(100);
-const MAX_ATTEMPT_COUNT: usize = 100;
+/// Five minutes, like the other operations of the setup.
+const MAX_ATTEMPT_COUNT: usize = 3000;
 
 /// Gives each sending device the keys of its own initial home and of those of its recipients.
 pub async fn fetch_tag_keys(driver: &Driver) -> Result<()> {
@@ -46,7 +47,7 @@ async fn fetch_key(
     device: DeviceIndex,
     recipients: BTreeSet<AccountIndex>,
 ) -> Result<()> {
-    let Driver { identities, federation, schedule, .. } = driver;
+    let Driver { identities, federation, .. } = driver;
     let (relay, device_key) =
         (identities.relays[relay_index], identities.derive_device_key(device, 0));
     let mut attempt_count = 0;
@@ -62,12 +63,9 @@ async fn fetch_key(
         }
     };
     let cache = driver.access_device(device, |state| state.tag_keys.clone());
-    let account = schedule.population.get_account(device);
-    if relay_index == schedule.population.get_initial_home(account) {
-        cache.insert_home_key(relay, key);
-    }
+    cache.insert_key(relay, key);
     for recipient in recipients {
-        cache.insert_recipient_key(identities.get_account_id(recipient), key, Timestamp::now());
+        cache.insert_home(identities.get_account_id(recipient), relay);
     }
     Ok(())
 }

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use futures_util::future::BoxFuture;
 use vireo_protocol::{
     AccountId, AccountRequest, ApiError, DeviceId, EncryptedTagKey, Ephemeral, InitialSettings,
-    KeyBundle, KeyQuery, MoveOrRecover, Placement, Receipt, RelayInfo, Signed, Timestamp,
+    KeyBundle, KeyQuery, MoveOrRecover, Placement, Receipt, RelayId, RelayInfo, Signed, Timestamp,
 };
 
 use crate::api::{Invites, Reply, Sessions};
@@ -60,11 +60,14 @@ pub trait Backend: Send + Sync + 'static {
     /// Gets an account's keys from its home.
     fn get_keys(&self, query: KeyQuery) -> BoxFuture<'_, Result<KeyBundle, ApiError>>;
 
-    /// Gets the tag key for `device` from the home of `recipient`, or without one from this relay.
+    /// Returns the home of `account`, if its route is cached.
+    fn get_cached_home(&self, account: AccountId) -> Option<RelayId>;
+
+    /// Gets the tag key for `device` from `relay`, which may be this one.
     fn get_tag_key(
         &self,
         device: DeviceId,
-        recipient: Option<AccountId>,
+        relay: RelayId,
     ) -> BoxFuture<'_, Result<EncryptedTagKey, ApiError>>;
 
     /// Forwards an ephemeral message to its recipient's home.

@@ -11,7 +11,7 @@ use vireo_protocol::limits::{MAX_FRAME_BYTES, MAX_PAGE_ENTRIES};
 use vireo_protocol::{
     AccountRequest, AccountResponse, ApiError, ClientFrame, ErrorCode, Login,
     MAX_NOTIFICATION_DELAY, Nonce, ReadTimeline, Receipt, RelayFrame, RelayInfo, Request, Response,
-    Signed, call, decode,
+    Signed, Submit, call, decode,
 };
 
 use crate::api::framing::append_frame;
@@ -171,8 +171,9 @@ impl Dispatcher {
         match request {
             Request::Account(request) => {
                 let caller = self.authorize_request(&request)?;
-                if let AccountRequest::Submit(_) = request {
+                if let AccountRequest::Submit(submit) = &request {
                     self.session.expect_notification();
+                    self.correct_recipient_home(submit);
                 }
                 let reply = Reply::to_request(&self.session, request_id, reserved_bytes);
                 self.service.send_request(caller, request, reply);
@@ -216,8 +217,8 @@ impl Dispatcher {
                 rate_limits.check_key_query(caller)?;
             }
             Request::GetKeys(_) => rate_limits.check_key_query(self.get_caller()?)?,
-            Request::GetTagKey { recipient, .. }
-                if recipient.is_some() || self.get_caller().is_ok() =>
+            Request::GetTagKey { relay, .. }
+                if relay != self.service.relay || self.get_caller().is_ok() =>
             {
                 rate_limits.check_tag_key_query(self.get_caller()?)?
             }
@@ -231,6 +232,17 @@ impl Dispatcher {
             session.send_response(request_id, reserved_bytes, result);
         });
         Ok(())
+    }
+
+    /// Tells a device that has tagged `submit` for the wrong relay which key it needs.
+    fn correct_recipient_home(&self, submit: &Submit) {
+        let recipient = submit.envelope.message.flow.recipient;
+        if let Some(assumed_home) = submit.get_recipient_home()
+            && let Some(home) = self.service.backend.get_cached_home(recipient)
+            && home != assumed_home
+        {
+            self.session.send_frame(&RelayFrame::RecipientHome { recipient, home });
+        }
     }
 
     fn authorize_request(&self, request: &AccountRequest) -> Result<Caller, ApiError> {
@@ -301,8 +313,8 @@ async fn run_relay_request(service: &Service, request: Request) -> Result<Respon
         }
         Request::GetRelay(relay) => Response::Relays(vec![service.get_descriptor(relay).await?]),
         Request::SampleRelays => Response::Relays(service.sample_relays().await),
-        Request::GetTagKey { device, recipient } => {
-            Response::TagKey(service.backend.get_tag_key(device, recipient).await?)
+        Request::GetTagKey { device, relay } => {
+            Response::TagKey(service.backend.get_tag_key(device, relay).await?)
         }
         Request::SendEphemeral(message) => {
             service.backend.send_ephemeral(*message).await?;

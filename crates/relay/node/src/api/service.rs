@@ -25,7 +25,7 @@ pub(crate) struct Service {
     pub rate_limits: RateLimits,
     pub push_client: PushClient,
     pub expired_endpoints: ExpiredEndpoints,
-    relay: RelayId,
+    pub(crate) relay: RelayId,
     federation: FederationId,
     admission: AdmissionConfig,
     directory: DirectoryClient,

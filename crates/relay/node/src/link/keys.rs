@@ -62,20 +62,17 @@ impl Leader {
         }
     }
 
-    /// Gets the tag key for `device` from the home of `recipient`. An outdated route gives the key
-    /// of a former home, whose tags only cause signature checks.
+    /// Gets the tag key for `device` from `home`, which is another relay.
     pub(crate) async fn get_tag_key(
         self: &Arc<Self>,
         device: DeviceId,
-        recipient: AccountId,
+        home: RelayId,
     ) -> Result<EncryptedTagKey, ApiError> {
-        let home = self.resolve_route(recipient).await?.home;
-        if home == self.relay.id {
-            return self.relay.issue_tag_key(device);
-        }
-        let descriptor = self.relay.descriptors.get(home).await?;
+        let descriptors = &self.relay.descriptors;
+        let descriptor =
+            if descriptors.contains_relay(home) { descriptors.get(home).await? } else { None };
         if descriptor.is_none_or(|descriptor| !descriptor.protocol_versions.contains(&4)) {
-            let detail = format!("{home}, the home of {recipient}, lacks protocol version 4");
+            let detail = format!("{home} is no known relay of protocol version 4");
             return Err(ApiError::new(ErrorCode::NotFound, detail));
         }
         let peer = self.links.get_peer(home);

@@ -130,7 +130,7 @@ impl Driver {
                 now: relay_time,
             };
             self.submits.poll_transmit(now, &signer, |mut submit| {
-                self.tagger.add_tags(&mut submit, relay_time);
+                self.tagger.add_tags(&mut submit, now);
                 socket.enqueue_request(Request::Account(AccountRequest::Submit(submit)))
             });
         }
@@ -142,11 +142,8 @@ impl Driver {
         self.calls.poll_transmit(now, |request| {
             // A call may depend on the acknowledgement.
             send_notifications(socket, true);
-            if let Request::GetKeys(query) = &request {
+            if let Request::GetKeys(_) = request {
                 self.submits.expect_submission();
-                // The tag key then arrives with the keys for which the first message waits.
-                let relay_time = state.borrow().get_relay_time().unwrap_or_default();
-                self.tagger.prepare_keys(query.account, relay_time);
             }
             socket.enqueue_request(request)
         });
@@ -187,6 +184,9 @@ impl Driver {
                     let _ = ephemerals.send(*message);
                 }
             }
+            RelayFrame::RecipientHome { recipient, home } => {
+                self.tagger.handle_recipient_home(recipient, home, now)
+            }
             RelayFrame::Receipt(receipt) => {
                 // Most writes of the relay carry one, and no task waits for it.
                 self.connector.state.send_if_modified(|state| {
@@ -203,10 +203,9 @@ impl Driver {
 
     fn handle_response(&mut self, id: u64, result: Result<Response>, now: Instant) -> Result<()> {
         if self.tagger.is_unanswered(id) {
-            let Connector { federation, device_key, state, .. } = &*self.connector;
+            let Connector { federation, device_key, .. } = &*self.connector;
             let key = result.ok().and_then(|response| response.into_tag_key().ok());
-            let relay_time = state.borrow().get_relay_time().unwrap_or_default();
-            self.tagger.handle_response(id, key, federation.id(), device_key, relay_time);
+            self.tagger.handle_response(id, key, federation.id(), device_key, now);
             return Ok(());
         }
         if let Err(error) = &result {
