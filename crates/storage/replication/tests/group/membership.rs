@@ -109,7 +109,7 @@ async fn node_answers_only_a_client_with_the_key_of_its_group() {
     for (seed, expected) in [(group_seed, true), ([8; 32], false)] {
         let dialer = Dialer::new(Identity::from_seed(&seed), policy);
         let mut stream =
-            dialer.dial(group.get_address(0), &group_key, b"vireo-raft/4").await.unwrap();
+            dialer.dial(group.get_address(0), &group_key, b"vireo-raft/5").await.unwrap();
         let result = stream.write_all(&GET_REPORT_FRAME).await.and(stream.read_u8().await);
         assert_eq!(result.is_ok(), expected, "{result:?}");
     }
