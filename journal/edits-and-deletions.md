@@ -49,3 +49,23 @@ A `Sent` entry names its messages and holds no content. With content, each copy 
 
 Read markers stay on their device. A notice would tell the home when each conversation is read and wake every device; a silent message to the own
 account would appear on ae6e30d.
+
+## Speed
+
+Medians of 9 calls (99 for ephemeral messages) in ms, as small / large profile: 100 messages and 5 contacts, or 100,000 messages and 1,000 contacts. These are
+development builds on loopback, on a machine with a load average of 70 to 190, so only differences above a factor of 3 mean anything. The command line's include the process and its login.
+
+| Call | Rust | Python | Command line |
+|---|---|---|---|
+| Send, for comparison | 24 / 20 | 20 / 24 | 152 / 180 |
+| List the conversations | 0.2 / 28 | 1.0 / 62 | 50 / 154 |
+| Read 50 messages | 0.4 / 0.7 | 7.9 / 3.5 | 53 / 96 |
+| Edit | 15 / not repeated; 253 / 251 before the fix below | 31 / 32 | 143 / 147 |
+| Delete from this device | 8 / 20 | 27 / 20 | not measured |
+| Delete for everyone | 51 / 72 | 39 / 36 | 140 / 153 |
+| Ephemeral message, until shown (command line: until sent) | 1.2 / 1.2 | 7.7 / 4.3 | 87 / 83 |
+
+Single runs on the large profile: the first list indexes the history in 778 ms, and 5,000 messages expire in 165 to 214 ms.
+
+The worst gap was the edit. The outbox stores a result without a waiter with its next transaction, up to 250 ms later, and an edit waited by polling the profile.
+It now subscribes to the stored results. At a load average of 560, the same build took 102 ms for an edit and 56 ms for a send.
