@@ -7,7 +7,9 @@ use std::time::Duration;
 
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
+use tokio_rustls::LazyConfigAcceptor;
 use tokio_rustls::rustls::ClientConnection;
+use tokio_rustls::rustls::server::Acceptor;
 use vireo_client::session::{Federation, ProxyRules, SessionOptions};
 use vireo_faults::Fault;
 
@@ -74,6 +76,32 @@ async fn connection_outlasts_a_stall_above_the_timeout() {
     federation.remove_fault(pause).await.unwrap();
     apply_timeout(save).await.unwrap();
     assert!(Arc::ptr_eq(&login, &account.session.wait_for_login().await.unwrap()));
+}
+
+/// The listener stands for a relay whose queue of handshakes is long.
+#[tokio::test]
+async fn idle_device_waits_for_admission_and_returns_as_urgent_with_a_send() {
+    let federation = TestFederation::start_with(1, |spec| spec.network = None).await;
+    let owner = federation.create_account(0).await;
+    let (account_key, device_key) = (owner.account_key.clone(), owner.device_key.clone());
+    let route = owner.route();
+    drop(owner);
+    let request_timeout = Duration::from_millis(500);
+    let options = SessionOptions { request_timeout, ..SessionOptions::default() };
+    let client = Federation::new(federation.client.info().clone(), options);
+    let account = TestAccount::log_in(&client, account_key, device_key, route).await;
+    let _outage = federation.inject_relay_fault(Fault::ProcessKill, 0).await;
+    let address = federation.get_relay(0).url.trim_start_matches("https://");
+    let listener = vireo_transport::bind_tcp_listener(address.parse().unwrap()).unwrap();
+    let accept_hello = async || {
+        let (stream, _) = listener.accept().await.unwrap();
+        LazyConfigAcceptor::new(Acceptor::default(), stream).await.unwrap()
+    };
+    let idle_hello = apply_timeout(accept_hello()).await;
+    assert!(idle_hello.client_hello().alpn().is_none());
+    assert!(tokio::time::timeout(4 * request_timeout, accept_hello()).await.is_err());
+    let _save = account.submit_text(account.id, None, "text");
+    assert!(apply_timeout(accept_hello()).await.client_hello().alpn().is_some());
 }
 
 #[tokio::test]

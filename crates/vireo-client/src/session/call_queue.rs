@@ -36,6 +36,10 @@ impl CallQueue {
         }
     }
 
+    pub fn has_unsent(&self) -> bool {
+        !self.unsent.is_empty()
+    }
+
     /// Returns the transmission time of the oldest unanswered request.
     pub fn waiting_since(&self) -> Option<Instant> {
         self.unanswered.iter().next().map(|(_, (time, _))| *time)

@@ -19,7 +19,7 @@ use vireo_protocol::{
 use vireo_reliability::{RoundTripEstimator, StallTimer};
 
 use super::connection::SharedConnection;
-use super::handshake::{MAX_CACHED_RELAYS, OnFollower, race_attempts};
+use super::handshake::{MAX_CACHED_RELAYS, OnFollower, Urgency, race_attempts};
 use super::socket::{Hello, InitialTimer, ProgressTime, Socket};
 use super::{RelayUrl, SessionOptions};
 use crate::{Error, Result};
@@ -229,7 +229,7 @@ impl Federation {
 
     /// Connects to the first node of `relay` that accepts.
     pub(super) async fn connect(&self, relay: RelayId) -> Result<NodeConnection> {
-        self.connect_with(relay, None, None).await
+        self.connect_with(relay, None, None, None).await
     }
 
     /// Like [`Self::connect`], but skips `excluded_url`. A session has its own `timer`, so that the
@@ -239,6 +239,7 @@ impl Federation {
         relay: RelayId,
         excluded_url: Option<&RelayUrl>,
         timer: Option<&InitialTimer>,
+        urgency: Urgency,
     ) -> Result<NodeConnection> {
         if self.get_descriptor(relay).is_none() {
             self.refresh_descriptor(relay).await;
@@ -255,6 +256,7 @@ impl Federation {
                     url,
                     index,
                     timer.unwrap_or(&known.timer).clone(),
+                    urgency.clone(),
                 )));
             }
         }
@@ -272,9 +274,10 @@ impl Federation {
         url: RelayUrl,
         index: usize,
         timer: InitialTimer,
+        urgency: Urgency,
     ) -> Result<(NodeConnection, usize)> {
         let (socket, hello) =
-            Box::pin(Socket::open(&url, self.options(), OnFollower::Wait, timer)).await?;
+            Box::pin(Socket::open(&url, self.options(), OnFollower::Wait, timer, urgency)).await?;
         self.0.round_trip.lock().add_sample(socket.round_trip);
         Ok((NodeConnection { socket, hello }, index))
     }
@@ -358,7 +361,7 @@ pub(crate) fn create_directory_client(
 }
 
 async fn open_socket(url: &RelayUrl, options: &SessionOptions) -> Result<(Box<Socket>, Hello)> {
-    Box::pin(Socket::open(url, options, OnFollower::Redirect, create_timer(options))).await
+    Box::pin(Socket::open(url, options, OnFollower::Redirect, create_timer(options), None)).await
 }
 
 pub(super) fn create_timer(options: &SessionOptions) -> InitialTimer {

@@ -5,11 +5,12 @@ use std::net::{IpAddr, SocketAddr};
 use std::pin::pin;
 use std::sync::{Arc, LazyLock};
 
-use futures_util::future::select_ok;
+use futures_util::future::{OptionFuture, select_ok};
 use quick_cache::sync::Cache;
 use rustls::ClientConfig;
 use rustls::pki_types::ServerName;
 use tokio::net::{TcpSocket, TcpStream};
+use tokio::sync::watch;
 use tokio::time::{Duration, Instant, sleep, timeout};
 use tokio_rustls::TlsConnector;
 use tokio_rustls::client::TlsStream;
@@ -44,13 +45,16 @@ pub(super) struct OpenedStream {
     pub requested_at: boot_time::Instant,
 }
 
-/// Fails with `TimedOut` after
-/// `stall_timeout` in which no step completed and no byte arrived.
+/// Whether a request waits for a connection. `None` means that one does.
+pub(super) type Urgency = Option<watch::Receiver<bool>>;
+
+/// Fails with `TimedOut` after `stall_timeout` in which no step completed and no byte arrived.
 pub(super) async fn open_stream(
     url: &RelayUrl,
     options: &SessionOptions,
     on_follower: OnFollower,
     stall_timeout: Duration,
+    urgency: Urgency,
 ) -> io::Result<OpenedStream> {
     let (server_name, tunnel, address) = select_first_hop(url, options)?;
     let connection = timeout(stall_timeout, connect_host(&address, options)).await;
@@ -64,9 +68,24 @@ pub(super) async fn open_stream(
     if let Some(tunnel) = tunnel {
         run_step(arrivals, stall_timeout, Box::pin(tunnel.open(&mut stream))).await??;
     }
-    let tls_handshake = TlsConnector::from(get_tls_config(url.relay)).connect(server_name, stream);
-    let stream =
-        run_step(arrivals, stall_timeout, tls_handshake).await?.map_err(explain_tls_error)?;
+    // A relay admits the handshakes that name a protocol first, as those of all HTTP clients do.
+    let idle_signal = urgency.filter(|is_urgent| !*is_urgent.borrow());
+    let protocols = if idle_signal.is_some() { Vec::new() } else { vec![b"http/1.1".to_vec()] };
+    let tls_handshake = TlsConnector::from(get_tls_config(url.relay))
+        .with_alpn(protocols)
+        .connect(server_name, stream);
+    let wait_for_request = idle_signal.map(|mut is_urgent| async move {
+        sleep(MIN_QUEUE_TIME + 4 * connect_time).await;
+        is_urgent.wait_for(|&is_urgent| is_urgent).await.is_ok()
+    });
+    let stream = tokio::select! {
+        biased;
+        result = run_step(arrivals, stall_timeout, tls_handshake) => result?.map_err(explain_tls_error)?,
+        // The relay has not started on this handshake, and another goes to the front of its queue.
+        Some(true) = OptionFuture::from(wait_for_request) => {
+            return Box::pin(open_stream(url, options, on_follower, stall_timeout, None)).await;
+        }
+    };
     let config = WebSocketConfig::default()
         .read_buffer_size(READ_BUFFER_BYTES)
         .max_message_size(Some(MAX_FRAME_BYTES))
@@ -84,7 +103,7 @@ pub(super) async fn open_stream(
     match parse_leader_url(&error).filter(|_| on_follower == OnFollower::Redirect) {
         Some(mut leader_url) => {
             leader_url.relay = url.relay;
-            Box::pin(open_stream(&leader_url, options, OnFollower::Wait, stall_timeout)).await
+            Box::pin(open_stream(&leader_url, options, OnFollower::Wait, stall_timeout, None)).await
         }
         None => Err(io::Error::other(error)),
     }
@@ -217,3 +236,5 @@ const MAX_RESUMPTION_PERIOD: Duration = Duration::from_hours(7 * 24);
 pub(super) const MAX_CACHED_RELAYS: usize = 4096;
 const READ_BUFFER_BYTES: usize = 8 * 1024;
 const ATTEMPT_INTERVAL: Duration = Duration::from_millis(100);
+/// An unanswered `ClientHello` of this age, plus four round trips, waits for admission.
+const MIN_QUEUE_TIME: Duration = Duration::from_millis(500);

@@ -13,7 +13,10 @@ use vireo_protocol::{
 use vireo_reliability::{Backoff, Jitter};
 
 use super::federation::NodeConnection;
-use super::options::{MAX_RETRY_DELAY, SHORT_OUTAGE_FAILURE_COUNT, extend_for_long_outage};
+use super::handshake::Urgency;
+use super::options::{
+    MAX_RETRY_DELAY, SHORT_OUTAGE_FAILURE_COUNT, extend_for_long_outage, get_retry_after,
+};
 use super::socket::InitialTimer;
 use super::subscription::parse_start;
 use super::{Federation, RelayUrl, SessionState};
@@ -32,7 +35,7 @@ pub(super) struct Connector {
 
 impl Connector {
     /// Logs in at the current home. Fails only if the home refuses the device.
-    pub async fn connect(&self) -> Result<NodeConnection> {
+    pub async fn connect(&self, urgency: Urgency) -> Result<NodeConnection> {
         let poll_directory = async {
             // Otherwise each failover would send all of the relay's devices to the directory.
             if self.is_home_replicated() {
@@ -41,7 +44,7 @@ impl Connector {
             self.poll_directory(|| false).await
         };
         tokio::select! {
-            result = self.retry_login() => result,
+            result = self.retry_login(urgency) => result,
             () = poll_directory => unreachable!("the poll has no end condition"),
         }
     }
@@ -53,7 +56,7 @@ impl Connector {
         stalled_url: RelayUrl,
         stalled_at: Instant,
     ) -> Result<NodeConnection> {
-        let result = self.attempt_login(Some(&stalled_url)).await;
+        let result = self.attempt_login(Some(&stalled_url), None).await;
         if result.is_err() {
             let window =
                 (stalled_at.elapsed().saturating_sub(FAILOVER_PERIOD) / 4).min(MAX_RETRY_DELAY);
@@ -77,14 +80,15 @@ impl Connector {
         self.update_route(route);
     }
 
-    async fn retry_login(&self) -> Result<NodeConnection> {
+    async fn retry_login(&self, urgency: Urgency) -> Result<NodeConnection> {
         let started_at = Instant::now();
         let mut state = self.state.subscribe();
         let mut failure_count = 0;
         loop {
             let home = state.borrow().home;
             let attempt = async {
-                let error = match self.attempt_login(None).await {
+                let attempted_at = Instant::now();
+                let error = match self.attempt_login(None, urgency.clone()).await {
                     Ok(connection) => return Some(Ok(connection)),
                     Err(Error::Refused(error)) if is_login_refusal(error.code) => {
                         // A former home that does not cooperate sends no redirect.
@@ -100,6 +104,10 @@ impl Connector {
                 if self.is_home_replicated() && started_at.elapsed() < FAILOVER_PERIOD {
                     delay = delay.min(FAILOVER_RETRY_DELAY);
                 }
+                // An attempt that has waited has spread the devices already.
+                let delay = delay
+                    .saturating_sub(attempted_at.elapsed())
+                    .max(delay.min(get_retry_after(&error)));
                 self.wait_for_retry(delay, &error).await;
                 None
             };
@@ -158,14 +166,24 @@ impl Connector {
         descriptor.is_some_and(|descriptor| descriptor.client_urls.len() > 1)
     }
 
-    pub async fn attempt_login(&self, excluded_url: Option<&RelayUrl>) -> Result<NodeConnection> {
-        let SessionState { home, receipt, .. } = *self.state.borrow();
+    pub async fn attempt_login(
+        &self,
+        excluded_url: Option<&RelayUrl>,
+        urgency: Urgency,
+    ) -> Result<NodeConnection> {
+        let SessionState { home, receipt, clock, .. } = *self.state.borrow();
+        let request_timeout = self.federation.options().request_timeout;
+        // At a replicated home, a node that hangs must not delay the next attempt at the others.
+        let may_be_queued = clock.is_some() && !self.is_home_replicated();
+        let min_timeout = if may_be_queued { MIN_RECONNECTION_TIMEOUT } else { Duration::ZERO };
+        self.timer.lock().set_base_timeout(request_timeout.max(min_timeout));
         let mut connection =
-            self.federation.connect_with(home, excluded_url, Some(&self.timer)).await?;
+            self.federation.connect_with(home, excluded_url, Some(&self.timer), urgency).await?;
         let info = self
             .federation
             .log_in(&mut connection, self.account, &self.device_key, receipt)
             .await?;
+        connection.socket.timer.set_base_timeout(request_timeout);
         self.update_route(&info.route);
         let SessionState { home: expected_home, route_rank, .. } = *self.state.borrow();
         if (info.route.account, info.route.rank(), info.route.home, home)
@@ -272,6 +290,8 @@ fn is_login_refusal(code: ErrorCode) -> bool {
 
 /// For this long, a replicated home is assumed to be electing a leader.
 const FAILOVER_PERIOD: Duration = Duration::from_secs(5);
+/// All devices of a relay may be reconnecting. One that gives up wastes the work done for it, and returns.
+const MIN_RECONNECTION_TIMEOUT: Duration = Duration::from_secs(20);
 const FAILOVER_RETRY_DELAY: Duration = Duration::from_millis(200);
 const LOOKUP_BACKOFF: Backoff = Backoff::new(Duration::from_secs(1), Duration::from_secs(8));
 /// About a minute.

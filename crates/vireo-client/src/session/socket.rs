@@ -18,7 +18,7 @@ use vireo_protocol::{
 use vireo_reliability::StallTimer;
 use vireo_transport::Arrival;
 
-use super::handshake::{OnFollower, OpenedStream, Stream, open_stream};
+use super::handshake::{OnFollower, OpenedStream, Stream, Urgency, open_stream};
 use super::relay_clock::RelayClock;
 use super::{RelayUrl, SessionOptions};
 use crate::{Error, Result};
@@ -84,9 +84,10 @@ impl Socket {
         options: &SessionOptions,
         on_follower: OnFollower,
         initial_timer: InitialTimer,
+        urgency: Urgency,
     ) -> Result<(Box<Self>, Hello)> {
         let mut timer = *initial_timer.lock();
-        let opened = open_stream(url, options, on_follower, timer.get_timeout()).await;
+        let opened = open_stream(url, options, on_follower, timer.get_timeout(), urgency).await;
         let OpenedStream { stream, connect_time, requested_at } = opened.map_err(|error| {
             if error.kind() == io::ErrorKind::TimedOut {
                 timer.record_expiry();

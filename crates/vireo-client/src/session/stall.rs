@@ -80,7 +80,7 @@ impl Connector {
                 }
             }
             if path.has_spare_capacity(self.federation.options()).await? {
-                match self.attempt_login(None).await {
+                match self.attempt_login(None, Some(is_urgent.clone())).await {
                     Err(error) if error.is_retryable() && !error.is_refusal(ErrorCode::Moved) => {
                         min_delay = get_retry_after(&error)
                     }

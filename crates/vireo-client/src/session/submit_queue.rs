@@ -149,6 +149,10 @@ impl SubmitQueue {
             || self.first_unsent_sequence < self.next_sequence
     }
 
+    pub fn is_empty(&self) -> bool {
+        self.waiting.item_count() == 0 && self.window.is_empty()
+    }
+
     pub fn is_unanswered(&self, request_id: u64) -> bool {
         self.unanswered.get(request_id).is_some()
     }

@@ -9,8 +9,8 @@ use parking_lot::Mutex;
 use tokio::sync::{Notify, oneshot};
 use tokio::time::{Instant, timeout};
 
-/// The connections that wait to start their handshake. The newest starts first, because its client
-/// is the furthest from its timeout.
+/// The connections that wait to start their handshake. Those with a waiting request start first, and
+/// among equals the newest, because its client is the furthest from its timeout.
 ///
 /// Each start takes a token and each completion returns two, so the rate follows the completions.
 /// Unlike a limit on concurrent handshakes, this lets no slow client occupy a slot.
@@ -21,8 +21,8 @@ pub(crate) struct HandshakeQueue {
 }
 
 struct State {
-    /// By arrival. Bounded by the connection limit.
-    waiters: BTreeMap<u64, oneshot::Sender<()>>,
+    /// By urgency and arrival. Bounded by the connection limit.
+    waiters: BTreeMap<(bool, u64), oneshot::Sender<()>>,
     last_waiter_id: u64,
     token_count: u32,
     refilled_at: Instant,
@@ -41,13 +41,13 @@ impl HandshakeQueue {
     }
 
     /// Waits until a handshake may start. Dropping the future leaves the queue.
-    pub(crate) async fn wait_for_admission(&self) {
+    pub(crate) async fn wait_for_admission(&self, is_urgent: bool) {
         let (sender, admission) = oneshot::channel();
         let waiter_id = {
             let state = &mut *self.state.lock();
             state.last_waiter_id += 1;
-            state.waiters.insert(state.last_waiter_id, sender);
-            state.last_waiter_id
+            state.waiters.insert((is_urgent, state.last_waiter_id), sender);
+            (is_urgent, state.last_waiter_id)
         };
         let _entry = QueueEntry { queue: self, waiter_id };
         self.changed.notify_one();
@@ -101,7 +101,7 @@ impl HandshakeQueue {
 
 struct QueueEntry<'a> {
     queue: &'a HandshakeQueue,
-    waiter_id: u64,
+    waiter_id: (bool, u64),
 }
 
 impl Drop for QueueEntry<'_> {
@@ -125,15 +125,17 @@ mod tests {
 
     use super::*;
 
+    const URGENT_INDEX: u32 = 1;
+
     type Waiters<'a> = Vec<(u32, BoxFuture<'a, ()>)>;
 
     #[test]
-    fn newest_connections_start_first_and_abandoned_ones_are_skipped() {
+    fn urgent_and_newest_connections_start_first_and_abandoned_ones_are_skipped() {
         let queue = HandshakeQueue::new(1);
         let mut waiters = add_waiters(&queue, 10);
         waiters.retain(|(index, _)| ![6, 8].contains(index));
         assert!(queue.admit_batch(Instant::now(), Duration::ZERO));
-        assert_eq!(take_admitted(&mut waiters), [4, 5, 7, 9]);
+        assert_eq!(take_admitted(&mut waiters), [URGENT_INDEX, 5, 7, 9]);
     }
 
     #[test]
@@ -162,8 +164,9 @@ mod tests {
     }
 
     fn add_waiters(queue: &HandshakeQueue, count: u32) -> Waiters<'_> {
-        let mut waiters =
-            (0..count).map(|index| (index, queue.wait_for_admission().boxed())).collect();
+        let mut waiters = (0..count)
+            .map(|index| (index, queue.wait_for_admission(index == URGENT_INDEX).boxed()))
+            .collect();
         assert!(take_admitted(&mut waiters).is_empty());
         waiters
     }

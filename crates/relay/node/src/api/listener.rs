@@ -181,12 +181,14 @@ async fn accept_tls(
     let start =
         timeout(STALL_TIMEOUT, LazyConfigAcceptor::new(Acceptor::default(), stream)).await??;
     let socket = TimeoutWriter::get_ref(&start.io).get_ref();
+    // Only a device that reconnects without a waiting request names no protocol.
+    let is_urgent = start.client_hello().alpn().is_some();
     let mut next_byte = [0];
     metrics.waiting_handshakes.inc();
     let is_admitted = tokio::select! {
         biased;
         Ok(0) | Err(_) = socket.peek(&mut next_byte) => false,
-        result = timeout(STALL_TIMEOUT, handshakes.wait_for_admission()) => result.is_ok(),
+        result = timeout(STALL_TIMEOUT, handshakes.wait_for_admission(is_urgent)) => result.is_ok(),
     };
     metrics.waiting_handshakes.dec();
     if !is_admitted || is_closed_by_client(socket) {

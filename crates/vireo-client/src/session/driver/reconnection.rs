@@ -3,14 +3,15 @@
 use std::time::Duration;
 
 use futures_util::future::{BoxFuture, FutureExt};
+use tokio::sync::watch;
 use tokio::time::Instant;
 use vireo_protocol::{ErrorCode, RouteRank};
 use vireo_reliability::{Backoff, Jitter};
 
 use super::Driver;
-use crate::Error;
 use crate::session::federation::NodeConnection;
 use crate::session::options::MAX_RETRY_DELAY;
+use crate::{Error, Result};
 
 /// What has become of the messages on one connection.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -31,8 +32,7 @@ impl Driver {
         loop {
             let mut min_delay = Duration::ZERO;
             let mut route_rank = RouteRank::from(u64::MAX);
-            // Boxed, so that a connected session does not keep the memory of the handshake.
-            let error = match self.wait_disconnected(Box::pin(connector.connect())).await {
+            let error = match self.connect_home().await {
                 Ok(connection) => {
                     let connected_at = Instant::now();
                     route_rank = connector.state.borrow().route_rank;
@@ -71,6 +71,23 @@ impl Driver {
         }
     }
 
+    /// Logs in, urgently if that is the session's first login or once a request waits.
+    async fn connect_home(&mut self) -> Result<NodeConnection> {
+        let connector = self.connector.clone();
+        let (is_urgent, urgency) = watch::channel(connector.state.borrow().clock.is_none());
+        // Boxed, so that a connected session does not keep the memory of the handshake.
+        let mut login = Box::pin(connector.connect(Some(urgency)));
+        loop {
+            if !self.submits.is_empty() || self.calls.has_unsent() {
+                is_urgent.send_if_modified(|is_urgent| !std::mem::replace(is_urgent, true));
+            }
+            tokio::select! {
+                result = &mut login => return result,
+                Some(command) = self.commands.recv() => self.handle_command(command),
+            }
+        }
+    }
+
     /// Queues commands until `future` completes.
     async fn wait_disconnected<T>(&mut self, mut future: BoxFuture<'_, T>) -> T {
         loop {
@@ -100,7 +117,7 @@ impl Driver {
                     connector.handle_error(&error).await;
                     let attempt = match failover {
                         Some(attempt) => attempt,
-                        None => connector.attempt_login(Some(&url)).boxed(),
+                        None => connector.attempt_login(Some(&url), None).boxed(),
                     };
                     match self.wait_disconnected(attempt).await {
                         Ok(replacement) => connection = replacement,
