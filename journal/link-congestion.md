@@ -17,6 +17,7 @@ mirror's speed test sent the whole backlog again; and timeouts closed live conne
 A first version counted all retransmissions. On a machine that was short of CPU, 11,322 of 11,325 were tail loss probes that the receiver reported as duplicates,
 so those are subtracted. Addresses that acknowledge nothing are left out unless all are silent; otherwise a site's outage would look like congestion.
 
+The signal can lag by a sample: in `packet_limit.toml` the relay left its mirror 0.26 s before it was set.
 A relay that talks to one other address only has no signal for partial loss. A copy is paced instead of paused, because a copy that causes the loss itself would otherwise run for 2 s in each 32.
 
 Commits get the first band of the local queue. In the reproduction the queue is in a router, so that gains nothing there; they get ahead because all other traffic yields.
@@ -32,9 +33,10 @@ A: 15 Mbit/s and an outage of 10 s. B: 7,200 packets/s and three times the load 
 | ae6e30d | 11.2 s | 19 and 50 s (earlier runs) | 41 s (an earlier run) |
 | The relay's changes, pings after 38 to 48 s, and a stalled connection that stays; a second is dialed within 3 s with a request waiting, otherwise within 60 s | 0.24 s | 0.01 s | 17.5 s, at 200 handshakes/s |
 | Also: dial only if a bare TCP handshake takes under twice the upgrade's round trip plus 30 ms | 0.02 s | 0.02 s | 17.3 s, at 110 handshakes/s |
-| **Also: the reference is the shortest round trip, plus 20 ms; every device probes within 3 s, and an idle one within 240 s after a failure** | 1.4 s | | 1.8 s, at 2 to 58 handshakes/s |
+| Also: the reference is the shortest round trip that the library has timed, plus 20 ms; every device probes within 3 s, and an idle one within 240 s after a failure | 1.4 s | | 1.8 s at 2 to 58 handshakes/s; a second run 13.3 s, at 58 to 103 |
+| **Also: the reference is the kernel's shortest round trip** | 0.05 s | | 0.5 s, at 0 to 32 handshakes/s |
 
-The second variant's reference was measured while all devices connected, so it probably included the relay's own queue.
+The library's own references were timed while all devices connected, so they probably included the queues of the relay and of the driver's process.
 
 The plan was a window from the relay, sized for 50 reconnects a second. It was not built. The relay does not know its link's spare capacity, and each device of a
 large relay that loses its NAT mapping would be unreachable for up to four minutes. The probe lets that device return within 3.5 s of its timeout, and needs no change of the protocol.

@@ -12,6 +12,9 @@ At full size, 294 of 400 relays switched 808 times in 6 minutes, and parts were 
 | One fast commit cleared a mirror's record, while 3 s of slow ones sufficed for any store | Slow time accumulates, fast time cancels a third as much, and the threshold includes the time of the copy |
 | The current mirror's round trip rose by a 64th with each second's sample, and the others' once a minute. After a minute of load it looked 2.5 times as distant. | It rises once a minute, and a switch must save 10 ms |
 
+In `starved_mirrors.toml`, where 20 relays stall for 0.4 to 1.2 s at random, ae6e30d switched 59 times in 60 s and this code 9 times; the p99 of the delivery delay was 1.9 and 1.3 s.
+That is one run each on a busy machine, and the changes were not measured singly. Plain starvation was a weaker test than expected: ae6e30d switched 0 times with 60 relays on two saturated cores, and 5 times with 150.
+
 ## Why the largest relay left its standalone mirror
 
 This is computed from the run's sizes; its log has no reason. The store had 4.9 GB, and the volume 15 GB free once the copy was gone. A mirror ranked as nearly full, and so below any peer
@@ -33,6 +36,6 @@ Bytes of parts for each byte of commits, in the model of `refresh.rs`, and the p
 | Nothing is deleted | 4.0 | 1.08 | 0.00, 4.0x |
 
 With parts that are rewritten, a fifth and a copy of 2.25 times the store exclude each other: a whole checkpoint must then follow each 1.1 stores of log. So a mirror with spare room trades its disk, and
-the time of a restore, for the link. One that is half full keeps the old bound.
+the time of a restore, for the link. One that is half full keeps the old bound. A restore or a takeover reads the whole copy, so it can take up to 2.6 times as long by the table, and 3.1 times by the bound.
 
 A budget alone, with the old threshold, spent its whole fifth on whole parts (0.20 and 0.22 for equal lifetimes), where a slightly longer log makes them empty. So the threshold with room is three times the store.

@@ -44,3 +44,15 @@ One optimized run after it gave 20.7 s, so the gain of that change is not establ
   took 16 s, and the p99 delays were 10.6 s and 3.2 s against a limit of 0.2 s. No message was lost. It refused many submits as `overloaded`
   meanwhile. A completion is counted at the end of TLS, so logins and subscriptions can probably still outrun the partition; admission
   that also follows the partition's queue is not tried yet.
+
+## Waiting instead of returning
+
+`restart_with_connections.toml` gives devices a timeout of 5 s and a backoff of up to 8 s. In one run, 5,994 of 22,094 handshakes were abandoned in the queue. Each such device then
+slept for its backoff, so even a relay that had finished would have waited for it. Three changes follow from that:
+
+- A device that has been logged in waits 20 s for each step of a further login, whatever its timeout. Not at a replicated home, where a node that hangs would delay the failover.
+- The backoff counts from the start of an attempt.
+- Handshakes with a waiting request start first. The relay must know that from the `ClientHello`. A new ALPN name would mark Vireo's connections for any observer, so the sign is
+  `http/1.1`, which every HTTP client offers, and an idle device offers nothing. One that gets a request while it is queued connects again.
+
+Delaying the idle devices at the client was not built: a device cannot know that messages wait for it, nor whether the relay has a queue.
