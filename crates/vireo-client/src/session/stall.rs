@@ -28,6 +28,7 @@ use crate::{Error, Result};
 /// The search for a replacement. Dropping it abandons the search.
 pub(super) struct Stall {
     is_urgent: watch::Sender<bool>,
+    answers_pings: watch::Sender<bool>,
     /// Fails if the stalled connection is of no further use.
     pub replacement: BoxFuture<'static, Result<NodeConnection>>,
 }
@@ -42,21 +43,26 @@ impl Stall {
             local_address: stream.local_addr().ok().map(|address| address.ip()),
             max_round_trip: 2 * round_trip + MAX_QUEUEING_DELAY,
         };
-        let (is_urgent, receiver) = watch::channel(false);
+        let (is_urgent, urgency) = watch::channel(false);
+        let (answers_pings, pong_signal) = watch::channel(false);
         let replacement = async move {
             tokio::select! {
-                result = connector.dial_replacement(path, receiver) => result,
+                result = connector.dial_replacement(path, urgency, pong_signal) => result,
                 () = connector.wait_for_other_home() => {
                     Err(Error::Unreachable("the home or its address has changed".to_owned()))
                 }
             }
         };
-        Self { is_urgent, replacement: replacement.boxed() }
+        Self { is_urgent, answers_pings, replacement: replacement.boxed() }
     }
 
-    /// Sets whether a request waits on a connection that does not even answer pings.
-    pub fn set_urgent(&self, is_urgent: bool) {
-        self.is_urgent.send_if_modified(|value| std::mem::replace(value, is_urgent) != is_urgent);
+    /// Records what is unanswered on the stalled connection.
+    pub fn update_state(&self, has_request: bool, has_ping: bool) {
+        for (sender, new_value) in
+            [(&self.is_urgent, has_request && has_ping), (&self.answers_pings, !has_ping)]
+        {
+            sender.send_if_modified(|value| std::mem::replace(value, new_value) != new_value);
+        }
     }
 }
 
@@ -65,15 +71,22 @@ impl Connector {
         &self,
         mut path: Path,
         mut is_urgent: watch::Receiver<bool>,
+        mut answers_pings: watch::Receiver<bool>,
     ) -> Result<NodeConnection> {
         let (mut failure_count, mut min_delay) = (0, Duration::ZERO);
         loop {
             let (started_at, random) = (Instant::now(), rand::random());
             loop {
-                let delay = compute_dial_delay(*is_urgent.borrow(), failure_count, random);
+                // A relay that answers pings is overloaded, and would be no faster on another
+                // connection. A failed attempt shows that the path is at fault, so the stalled
+                // connection returns with it.
+                let is_soon =
+                    *is_urgent.borrow() || (failure_count == 0 && !*answers_pings.borrow());
+                let delay = compute_dial_delay(is_soon, failure_count, random);
                 tokio::select! {
                     () = sleep_until(started_at + delay.max(min_delay)) => break,
                     Ok(()) = is_urgent.changed() => {}
+                    Ok(()) = answers_pings.changed() => {}
                     () = self.retry_requested.notified(), if failure_count > MAX_URGENT_FAILURE_COUNT => {
                         failure_count = MAX_URGENT_FAILURE_COUNT;
                     }
@@ -130,9 +143,7 @@ impl Path {
 }
 
 /// `random` is uniform in [0, 1].
-fn compute_dial_delay(is_urgent: bool, failure_count: u32, random: f64) -> Duration {
-    // A failed attempt shows that the path is at fault, so the stalled connection returns with it.
-    let is_soon = is_urgent || failure_count == 0;
+fn compute_dial_delay(is_soon: bool, failure_count: u32, random: f64) -> Duration {
     let window = if is_soon { DIAL_BACKOFF.compute_delay(failure_count) } else { IDLE_DIAL_WINDOW };
     let excess_count = failure_count.saturating_sub(MAX_URGENT_FAILURE_COUNT);
     MIN_DIAL_DELAY + extend_for_long_outage(window, excess_count).mul_f64(random)

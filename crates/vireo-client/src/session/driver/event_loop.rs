@@ -55,7 +55,9 @@ impl Driver {
             let is_waiting = requested_at.or(liveness.pinged_at).is_some();
             stall.take_if(|_| !is_waiting);
             match &stall {
-                Some(stall) => stall.set_urgent(requested_at.and(liveness.pinged_at).is_some()),
+                Some(stall) => {
+                    stall.update_state(requested_at.is_some(), liveness.pinged_at.is_some())
+                }
                 None if is_waiting => socket.timer.start(now),
                 None => socket.timer.stop(),
             }
