@@ -53,10 +53,12 @@ def load_expected_exit_codes() -> dict[str, set[int]]:
     return exit_codes
 
 
-def is_upgrade_script(name: str) -> bool:
-    """Returns whether the script starts an earlier release."""
+def classify_script(name: str) -> str:
+    """Returns the script's value of `--group`."""
+    if "limit-collapse" in name:
+        return "congestion"
     source = (SCRIPT_DIRECTORY / name).read_text()
-    return "VIREO_OLD_BIN_DIR" in source or "get_old_binary" in source
+    return "upgrades" if "VIREO_OLD_BIN_DIR" in source or "get_old_binary" in source else "current"
 
 
 def sort_longest_first(names: list[str]) -> list[str]:
@@ -105,8 +107,8 @@ def main() -> None:
     parser.add_argument("names", nargs="*", help="the scripts to run; by default all")
     parser.add_argument(
         "--group",
-        choices=["current", "upgrades"],
-        help="only the scripts that start no earlier release, or only those that do",
+        choices=["current", "upgrades", "congestion"],
+        help="only the scripts that start an earlier release, those that need idle cores, or the rest",
     )
     parser.add_argument("--jobs", type=int, default=max(1, len(os.sched_getaffinity(0)) * 3 // 4))
     parser.add_argument(
@@ -119,8 +121,7 @@ def main() -> None:
         parser.error(f"unknown scripts: {sorted(unknown_names)}")
     names = sort_longest_first(arguments.names or list(exit_codes))
     if arguments.group:
-        is_upgrade = arguments.group == "upgrades"
-        names = [name for name in names if is_upgrade_script(name) == is_upgrade]
+        names = [name for name in names if classify_script(name) == arguments.group]
     arguments.log_directory.mkdir(parents=True, exist_ok=True)
     futures: list[Future[str]] = []
     with ThreadPoolExecutor(arguments.jobs) as executor:
