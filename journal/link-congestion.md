@@ -35,6 +35,10 @@ A: 15 Mbit/s and an outage of 10 s. B: 7,200 packets/s and three times the load 
 | Also: dial only if a bare TCP handshake takes under twice the upgrade's round trip plus 30 ms | 0.02 s | 0.02 s | 17.3 s, at 110 handshakes/s |
 | Also: the reference is the shortest round trip that the library has timed, plus 20 ms; every device probes within 3 s, and an idle one within 240 s after a failure | 1.4 s | | 1.8 s at 2 to 58 handshakes/s; a second run 13.3 s, at 58 to 103 |
 | **Also: the reference is the kernel's shortest round trip** | 0.05 s | | 0.5 s, at 0 to 32 handshakes/s |
+| Also no early dial while the relay answers pings, and a longer timeout for reconnections | 0.04 s | 0.21 s | 1.4 s |
+
+At a load average above 300 the delay was 3 s before the trigger, and B and C failed with 17 and 36 s; so CI runs these scripts last. A device that is short of CPU takes its own
+delay for a queue on the path, and dials later.
 
 The library's own references were timed while all devices connected, so they probably included the queues of the relay and of the driver's process.
 

@@ -56,3 +56,5 @@ slept for its backoff, so even a relay that had finished would have waited for i
   `http/1.1`, which every HTTP client offers, and an idle device offers nothing. One that gets a request while it is queued connects again.
 
 Delaying the idle devices at the client was not built: a device cannot know that messages wait for it, nor whether the relay has a queue.
+
+The gain is not measured. The one run, before these changes, gave the relay half a core, and 99% resumed after 49 s.
