@@ -13,6 +13,9 @@ With 400 relays, a link carried 1,330 bytes for each envelope of 790. Few messag
 
 So a message costs from 830 bytes on a busy link to 988 if it travels alone. The references add up to 6 as they grow to four bytes. `relay/link/tests/compaction.rs` asserts both figures.
 
+In `smoke.toml`, whose messages have other sizes and whose accounts move, the median relay sent 979 and 993 bytes per exchange in two runs, against 1,660 in one run with tags but whole frames.
+The workload with 400 relays has not been run again.
+
 ## The route's signatures
 
 | Option | Result |

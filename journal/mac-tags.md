@@ -21,7 +21,7 @@ The device must also know the recipient's home.
 
 | Option | Result |
 |---|---|
-| A key for each recipient, requested by the account's id and again after a day | Built first (`73495560`). It has one request and no notice. But each new recipient costs a signature check, a request through both relays and a key agreement on each side, more than tags save. In `vireo-compare`, where each sender writes to hundreds, that is about every second message of a short run (computed). |
+| A key for each recipient, requested by the account's id and again after a day | Built first (`73495560`). It has one request and no notice. But each new recipient costs a signature check, a request through both relays and a key agreement on each side, more than tags save. In `vireo-compare`, where each sender writes to hundreds, the recipient's home issued 12,411 keys to 1,024 devices and accepted a tag for 14% of the deliveries. Throughput fell to 35,700, 35,100 and 35,800 messages/s, against 38,900, 42,600 and 42,200 for `ae6e30d`. The driver's workloads hid this, because their devices know their contacts. |
 | Request the home of each new recipient | Rejected. It saves the agreements, but the first message still has no tag. |
 | **Guess the last home that was learned, name it in the submit, and let the own home correct it** | Built. A right guess needs no frame, a wrong one costs one signature check, and a move is corrected with the next message. It adds 34 bytes to a submit, and one read of the route cache. |
 
@@ -71,3 +71,6 @@ requested, and exited. The next commands then sent no tag for a minute. Now `clo
 ## Measurements
 
 The driver's devices fetch their keys during the setup, and drop that of the recipient's home before every 20th message. That message pays a signature check, a request through both relays and a key agreement.
+
+On a quiet machine, `comparison/steady.toml` went from 2,407, 2,620 and 2,394 messages per CPU-second at `ae6e30d` to 4,136, 3,911 and 3,910 at `73495560`. That build also has the write-back store, the
+cached rows and the event loop, so **the gain of the tags alone has not been measured.** To measure it, run the driver of `ae6e30d`, which sends no tags, and the current one against the same relay binary.
