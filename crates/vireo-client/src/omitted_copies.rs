@@ -8,6 +8,7 @@ use rusqlite::Connection;
 use serde::{Deserialize, Serialize};
 use vireo_protocol::{AccountId, DeviceId, MessageKey, Timestamp};
 
+use crate::copies::forget_early_copies;
 use crate::device_list::list_active_ids;
 use crate::payload::notice::Notice;
 use crate::peer::Recipient;
@@ -59,6 +60,7 @@ pub(crate) fn report_omitted_copies(database: &Connection, own: Recipient) -> Re
         keys.0.retain(|id, _| list.devices.iter().any(|device| device.id == *id));
         keys.0.extend(devices.iter().map(|&device| (device, last_key)));
         keys.store(database)?;
+        forget_early_copies(database)?;
         queue_omission(database, own.account, devices)?;
     }
     CopyTargets(active).store(database)
@@ -75,6 +77,7 @@ pub(crate) fn add_copy_target(
     if targets.0.len() == 1 {
         queue_omission(database, account, Vec::new())?;
     }
+    forget_early_copies(database)?;
     targets.0.insert(device);
     targets.store(database)
 }

@@ -10,6 +10,7 @@ mod conversation;
 mod device_changes;
 mod device_clocks;
 mod devices;
+mod early_copies;
 mod ephemerals;
 mod erasure;
 mod interruptions;

@@ -6,7 +6,6 @@ use vireo_client::{Client, Draft, EntryKind, ExpiryReason, MessageStatus};
 use vireo_faults::Fault;
 
 use super::account_state::destroy_home;
-use super::conversation::{count_gaps, list_texts};
 use super::devices::link_device;
 use super::repair::{start_conversation, wait_for_texts};
 use super::restored_sender::flush_own_notices;
@@ -174,44 +173,4 @@ async fn dropped_outcomes_are_derived_from_an_unread_timeline() {
         assert_eq!(apply_timeout(alice.wait_for_outcome(key)).await, Ok(expected));
     }
     assert_eq!(alice.get_history_cursor().await, Ok(cursor));
-}
-
-/// Returns the first device of the sending account, and the recipient. The closed profile `job` has
-/// sent "text", and still has its copy in the outbox.
-async fn send_without_copy(federation: &TestFederation) -> (Client, Client) {
-    let (alice, bob) =
-        tokio::join!(federation.create_client("alice", 0), federation.create_client("bob", 0));
-    let job = link_device(federation, &alice, "job", false).await;
-    let sql = "CREATE TRIGGER delay BEFORE INSERT ON outbox_sealed
-               WHEN (SELECT substr(job, 1, 1) FROM outbox WHERE id = new.id) = x'02'
-               BEGIN SELECT raise(ABORT, 'delay'); END";
-    federation.edit_profile("job", sql);
-    apply_timeout(job.send(Draft::new(bob.account(), "text"))).await.unwrap();
-    drop(job);
-    wait_for_texts(&bob, &["text"]).await;
-    (alice, bob)
-}
-
-#[tokio::test]
-async fn copy_that_a_closed_account_cannot_send_is_reported() {
-    let federation = TestFederation::start(1).await;
-    let (alice, _) = send_without_copy(&federation).await;
-    apply_timeout(alice.close_account()).await.unwrap();
-    federation.edit_profile("job", "DROP TRIGGER delay");
-    let job = federation.open_client("job").await;
-    wait_until(async || count_gaps(&alice, job.device()).await == 1).await;
-}
-
-#[tokio::test]
-#[should_panic(expected = "the conversation lacks a message without a report")]
-async fn copy_that_a_revoked_device_has_not_sent_is_reported() {
-    let federation = TestFederation::start(1).await;
-    let (alice, bob) = send_without_copy(&federation).await;
-    let job = federation.load_keys("job").2.to_id();
-    apply_timeout(alice.revoke_device(job)).await.unwrap();
-    flush_own_notices(&alice).await;
-    assert!(
-        count_gaps(&alice, job).await > 0 || list_texts(&alice, bob.account()).await == ["text"],
-        "the conversation lacks a message without a report"
-    );
 }

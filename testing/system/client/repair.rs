@@ -404,7 +404,7 @@ async fn withheld_message_is_reported_without_its_device_unless_it_was_shown() {
         let (laptop, bob) = back_up_first_message(&federation, is_sent).await;
         // The device is lost before any of its notices or copies is saved.
         let sql = format!(
-            "CREATE TRIGGER discard BEFORE INSERT ON outbox_queued WHEN NOT {is_sent}
+            "CREATE TRIGGER discard BEFORE INSERT ON outbox_sealed WHEN NOT {is_sent}
              AND (SELECT job FROM outbox WHERE id = new.id) IS NOT NULL
              BEGIN SELECT raise(IGNORE); END"
         );

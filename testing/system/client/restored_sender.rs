@@ -140,7 +140,6 @@ async fn former_only_device_reports_what_it_had_sent_before_an_import() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "no copy and no entry")]
 async fn message_that_is_saved_just_before_a_kill_and_a_restore_is_copied_or_reported() {
     let federation = TestFederation::start(1).await;
     let (alice, bob) =

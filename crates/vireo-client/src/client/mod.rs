@@ -133,7 +133,7 @@ impl Client {
         if let Err(error) = self.context.review_sent_messages(false).await {
             tracing::debug!(%error, "the review of sent messages failed");
         }
-        // Storing the last results queues their copies.
+        // The last results and the review have queued statuses for the other devices.
         self.flush_outbox().await
     }
 

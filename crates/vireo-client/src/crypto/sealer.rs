@@ -70,6 +70,8 @@ pub(crate) struct Sealer<'a> {
     fallback_key: EncryptionKey,
     ratchets: Ratchets<'a>,
     last_key: MessageKey,
+    /// The keys of the next envelopes, in descending order. They are below `last_key`.
+    reserved_keys: Vec<MessageKey>,
     /// The peers whose requested session is started and not used yet.
     requesting_peers: Vec<Peer>,
     /// The last key for each recipient of this transaction.
@@ -95,6 +97,7 @@ impl<'a> Sealer<'a> {
             fallback_key: load_published_prekeys(database)?.fallback_key,
             ratchets,
             last_key: MessageKey::load(database)?.unwrap_or_default(),
+            reserved_keys: Vec::new(),
             requesting_peers: Vec::new(),
             flow_keys: HashMap::new(),
             extensions: Vec::new(),
@@ -171,6 +174,20 @@ impl<'a> Sealer<'a> {
         self.last_key = self.last_key.max(key);
     }
 
+    /// Returns `count` keys that precede those of all further envelopes.
+    pub fn reserve_keys(&mut self, count: usize) -> Vec<MessageKey> {
+        let generate_key = |_| {
+            self.last_key = MessageKey::generate_after(self.last_key, self.sender.now);
+            self.last_key
+        };
+        (0..count).map(generate_key).collect()
+    }
+
+    /// Gives the next envelopes `keys` from [`Self::reserve_keys`].
+    pub fn use_reserved_keys(&mut self, keys: Vec<MessageKey>) {
+        self.reserved_keys = keys.into_iter().rev().collect();
+    }
+
     /// Adds `extension` to the next envelope.
     pub fn add_extension(&mut self, extension: Extension) {
         self.extensions.push(extension);
@@ -212,11 +229,11 @@ impl<'a> Sealer<'a> {
     ) -> Result<MessageKey> {
         let Label { purpose, id: message_id, original_key, has_token, is_repetition } =
             label.into();
-        self.last_key = match is_repetition {
+        let key = self.reserved_keys.pop().unwrap_or_else(|| match is_repetition {
             true => generate_repetition_key(self.last_key, self.sender.now),
             false => MessageKey::generate_after(self.last_key, self.sender.now),
-        };
-        let key = self.last_key;
+        });
+        self.raise_last_key(key);
         let flow = FlowId {
             sender: self.sender.account,
             device: self.sender.device_key.to_id(),

@@ -9,6 +9,8 @@ use vireo_protocol::AccountId;
 pub(super) struct Budget {
     costs: HashMap<AccountId, usize>,
     total_cost: usize,
+    /// The number of unanswered envelopes of copies.
+    pub copy_count: usize,
 }
 
 impl Budget {

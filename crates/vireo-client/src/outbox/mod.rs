@@ -64,6 +64,7 @@ enum Completion {
         recipient: AccountId,
         key: MessageKey,
         cost: usize,
+        is_copy: bool,
         result: Result<Saved>,
     },
     Fetch(AccountId, FetchedKeys),
@@ -181,8 +182,9 @@ impl Outbox {
 
     fn handle_completion(&mut self, completion: Completion) {
         match completion {
-            Completion::Submit { id, recipient, key, cost, result } => {
+            Completion::Submit { id, recipient, key, cost, is_copy, result } => {
                 self.budget.remove_cost(recipient, cost);
+                self.budget.copy_count -= usize::from(is_copy);
                 match &result {
                     // The caller may exit at once, and the home forgets the key after the delivery
                     // window. So it gets the result only after the next transaction.
@@ -349,11 +351,20 @@ impl Outbox {
         for (id, envelope, incarnation) in output.sealed {
             let cost = compute_cost(&envelope.message.ciphertext);
             let (recipient, key) = (envelope.message.flow.recipient, envelope.message.key);
+            let is_copy = envelope.message.is_sent_copy();
             self.budget.add_cost(recipient, cost);
+            self.budget.copy_count += usize::from(is_copy);
             self.submitted_through = key;
             let completions = self.completions.clone();
             let callback: SubmitCallback = Box::new(move |result| {
-                let _ = completions.send(Completion::Submit { id, recipient, key, cost, result });
+                let _ = completions.send(Completion::Submit {
+                    id,
+                    recipient,
+                    key,
+                    cost,
+                    is_copy,
+                    result,
+                });
             });
             batch.push((Submission::Signed { envelope, incarnation }, callback));
         }

@@ -9,7 +9,7 @@ use vireo_protocol::{
 
 use super::restore_check::skip_refused_keys;
 use super::transaction::Output;
-use crate::copies::{copy_to_other_devices, queue_copies};
+use crate::copies::{copy_to_other_devices, may_be_saved_later, queue_copies};
 use crate::draft::Saved;
 use crate::payload::notice::Notice;
 use crate::peer::{Peer, Recipient};
@@ -62,7 +62,9 @@ impl<'a> Results<'a> {
     /// Stores the outcome of a saved message. Only the device that has sent it tells the others.
     pub fn store_outcome(&mut self, key: MessageKey, status: MessageStatus) -> Result<()> {
         // A new home does not know the key of a message that the outbox is about to send again.
-        if status == MessageStatus::Unknown && is_unsaved(self.database, key)?
+        if status == MessageStatus::Unknown
+            && (is_unsaved(self.database, key)?
+                || may_be_saved_later(self.database, self.own.account, key, self.now)?)
             || !raise_status(self.database, key, status.into())?
         {
             return Ok(());

@@ -5,7 +5,7 @@ use std::time::{Duration, Instant};
 
 use rand::seq::SliceRandom;
 use rusqlite::Connection;
-use vireo_protocol::{AccountId, Device, KeyQuery, MessageKey};
+use vireo_protocol::{AccountId, Device, DeviceId, KeyQuery, MessageKey};
 
 use super::budget::{Budget, MAX_BATCH_BYTES, compute_cost};
 use super::causal_order::find_preceding_key;
@@ -14,7 +14,7 @@ use super::restore_check::RestoreChecks;
 use super::transaction::Output;
 use crate::conversations::deletion;
 use crate::conversations::expiry::start_lifetime;
-use crate::copies::load_copied_attributes;
+use crate::copies::{list_other_devices, load_copied_attributes, queue_early_copies};
 use crate::crypto::sealer::{Label, Sealer, Sender};
 use crate::key_fetch::{FetchedKeys, KeyFetch};
 use crate::payload::attributes::Attributes;
@@ -80,6 +80,9 @@ impl KeyState {
 }
 
 /// Seals one batch, in equal shares of bytes, starting with the recipients that have least in flight.
+///
+/// A message is sealed only together with its copy for the account's other devices. The copy gets
+/// the lower key, so that the home saves it first.
 pub(super) fn seal_queued_rows(
     database: &Connection,
     sender: &Sender,
@@ -88,18 +91,24 @@ pub(super) fn seal_queued_rows(
     budget: &Budget,
     output: &mut Output,
 ) -> Result<()> {
-    let mut recipients = table::list_queued_recipients(database)?;
-    keys.fetched.retain(|recipient, _| recipients.binary_search(recipient).is_ok());
-    let queued_count = recipients.len();
-    if queued_count > 0 {
-        let waiting = keys.list_waiting_recipients(database)?;
-        recipients.retain(|recipient| !waiting.contains(recipient));
-        // Each answer then starts a transaction.
-        output.is_budget_exhausted |= recipients.len() < queued_count;
-    }
-    recipients.retain(|recipient| {
-        !keys.fetching.contains(recipient) && !keys.expiry_check.recipients.contains(recipient)
+    let (own_account, mut recipients) = (sender.account, table::list_queued_recipients(database)?);
+    let is_queued = |account: &_| recipients.binary_search(account).is_ok();
+    keys.fetched.retain(|account, _| {
+        is_queued(account) || *account == own_account && !recipients.is_empty()
     });
+    if recipients.is_empty() {
+        return Ok(());
+    }
+    let waiting = keys.list_waiting_recipients(database)?;
+    // Each answer then starts a transaction.
+    output.is_budget_exhausted |= waiting.iter().any(is_queued);
+    let is_ready = |account: &_| {
+        ![&waiting, &keys.fetching, &keys.expiry_check.recipients]
+            .iter()
+            .any(|set| set.contains(account))
+    };
+    let may_seal_copies = budget.copy_count == 0 && is_ready(&own_account);
+    recipients.retain(is_ready);
     if keys.is_checking_for_gap {
         recipients.retain(|recipient| !keys.fetched.contains_key(recipient));
     }
@@ -108,7 +117,13 @@ pub(super) fn seal_queued_rows(
     }
     keys.refreshed_at.retain(|_, time| time.elapsed() < DEVICE_LIST_LIFETIME);
     recipients.shuffle(&mut rand::rng());
-    recipients.sort_by_cached_key(|recipient| budget.get_cost(*recipient));
+    let copy_devices = list_other_devices(database, own_account, sender.device_key.to_id())?;
+    let has_copies = !copy_devices.is_empty();
+    // The keys of the copies are reserved after the other rows of their flow.
+    recipients.sort_by_cached_key(|recipient| {
+        (has_copies && *recipient != own_account, budget.get_cost(*recipient))
+    });
+    database.execute_cached("SAVEPOINT batch", [])?;
     let sealer = Sealer::new(database, sender)?;
     anchor.cursor = anchor.cursor.max(load_cursor(database)?);
     let deleted_rows = DeletedRows::load(database)?.unwrap_or_default();
@@ -122,12 +137,21 @@ pub(super) fn seal_queued_rows(
         has_erased: false,
         needs_alias_ids: SharedAliasIds::load(database)?.is_none(),
         absent_recipient: None,
+        own_devices: None,
+        copies: BatchCopies {
+            devices: copy_devices,
+            is_allowed: may_seal_copies,
+            ..Default::default()
+        },
     };
     let mut free_bytes = budget.get_free_bytes().min(MAX_BATCH_BYTES);
     for (index, &recipient) in recipients.iter().enumerate() {
         let share = free_bytes.div_ceil(recipients.len() - index);
         let allowance = budget.get_allowance(recipient).min(share);
-        let (cost, fetch) = batch.seal_for_recipient(recipient, allowance)?;
+        if has_copies && recipient != own_account && batch.copies.reserved_keys.is_empty() {
+            batch.copies.reserved_keys = batch.sealer.reserve_keys(MAX_COPY_COUNT);
+        }
+        let (cost, fetch) = batch.seal_for_recipient(recipient, 0, allowance)?;
         if cost > 0 {
             record_recipient(database, recipient, sender.now)?;
         }
@@ -135,9 +159,36 @@ pub(super) fn seal_queued_rows(
         output.is_budget_exhausted |= cost >= allowance;
         free_bytes = free_bytes.saturating_sub(cost);
     }
+    output.is_budget_exhausted |= batch.copies.has_delayed_rows;
+    let is_complete = batch.seal_copies(&mut output.fetches)?;
     output.fetches.sort_by_key(|fetch| -fetch.last_row_id);
-    output.has_erased |= batch.has_erased;
-    batch.sealer.store_changes()
+    if is_complete {
+        output.has_erased |= batch.has_erased;
+        batch.sealer.store_changes()?;
+    } else {
+        drop(batch);
+        database.execute_cached("ROLLBACK TO batch", [])?;
+        // A later fetch that fails must not discard a revocation.
+        for list in keys.uncommitted.values().filter_map(|fetched| fetched.devices.as_ref()) {
+            store_device_list(database, list)?;
+        }
+        keys.finish_transaction(false);
+    }
+    database.execute_cached("RELEASE batch", []).map(drop)
+}
+
+/// The copies of one batch's messages.
+#[derive(Default)]
+struct BatchCopies {
+    /// The account's other devices.
+    devices: Vec<DeviceId>,
+    /// False while earlier copies are unanswered. Each batch costs a round trip, and a short message
+    /// waits for the copies before its own.
+    is_allowed: bool,
+    /// Whether a row has stayed queued for that reason.
+    has_delayed_rows: bool,
+    reserved_keys: Vec<MessageKey>,
+    message_keys: Vec<MessageKey>,
 }
 
 struct Batch<'a> {
@@ -152,9 +203,13 @@ struct Batch<'a> {
     needs_alias_ids: bool,
     /// The last recipient that its fetch has found unregistered or closed.
     absent_recipient: Option<AccountId>,
+    /// Resolved at most once, because that consumes the fetched keys.
+    own_devices: Option<ActiveDevices>,
+    copies: BatchCopies,
 }
 
 /// A recipient's active devices.
+#[derive(Clone)]
 struct ActiveDevices {
     devices: Vec<Device>,
     /// Those without a session or a prekey. They read with inherited keys, or ask for a resend.
@@ -164,14 +219,48 @@ struct ActiveDevices {
 }
 
 impl Batch<'_> {
-    /// Seals rows in order, until they or `allowance` end or a fetch is needed. Returns their cost.
+    /// Queues and seals the copies of this batch's messages. Returns `false` if they need a fetch or a check first.
+    fn seal_copies(&mut self, fetches: &mut Vec<KeyFetch>) -> Result<bool> {
+        let (database, account) = (self.database, self.sender.account);
+        let BatchCopies { devices, reserved_keys, message_keys, .. } =
+            std::mem::take(&mut self.copies);
+        if message_keys.is_empty() {
+            return Ok(true);
+        }
+        let last_id = table::find_last_queued_row(database, account)?;
+        queue_early_copies(database, account, devices, message_keys)?;
+        self.copies.is_allowed = true;
+        self.sealer.use_reserved_keys(reserved_keys);
+        if fetches.iter().any(|fetch| fetch.query.account == account) {
+            return Ok(false);
+        }
+        let (cost, fetch) = self.seal_for_recipient(account, last_id, usize::MAX)?;
+        let is_complete = cost > 0 && fetch.is_none();
+        fetches.extend(fetch);
+        Ok(is_complete)
+    }
+
+    /// Returns whether a message to `recipient` has a copy. Every device reads one to its own account.
+    fn has_copy(&self, recipient: AccountId) -> bool {
+        !self.copies.devices.is_empty() && recipient != self.sender.account
+    }
+
+    /// Returns the share of a batch that a row with `content_length` takes.
+    fn compute_row_cost(&self, recipient: AccountId, content_length: usize) -> usize {
+        let weight = if self.has_copy(recipient) { COPIED_CONTENT_WEIGHT } else { 1 };
+        compute_cost(&[]) + weight * content_length
+    }
+
+    /// Seals the rows above `last_id` in order, until they or `allowance` end or a fetch is needed.
+    /// Returns their cost.
     fn seal_for_recipient(
         &mut self,
         account: AccountId,
+        mut last_id: table::RowId,
         allowance: usize,
     ) -> Result<(usize, Option<KeyFetch>)> {
         self.sealer.raise_last_key(find_preceding_key(self.database, self.sender, account)?);
-        let (mut cost, mut last_id, mut resolved) = (0, 0, None);
+        let (mut cost, mut resolved) = (0, None);
         // The check precedes all rows, because any envelope advances the flow's key and hides a restore.
         if let Some(row) =
             self.keys.restore_checks.find_inherited_message(self.database, account)?
@@ -191,6 +280,14 @@ impl Batch<'_> {
         while cost < allowance
             && let Some(row) = table::load_queued_row(self.database, account, last_id)?
         {
+            let needs_copies = match row.job {
+                None => self.has_copy(account),
+                Some(ref job) => matches!(job, Job::Copies(_)),
+            };
+            if needs_copies && !self.copies.is_allowed {
+                self.copies.has_delayed_rows = true;
+                break;
+            }
             let mut devices = Vec::new();
             if !matches!(row.job, Some(Job::Notice(_))) {
                 let active: &ActiveDevices = match &mut resolved {
@@ -235,7 +332,7 @@ impl Batch<'_> {
                 let ids = unreachable.iter().map(|device| device.id).collect();
                 self.sealer.add_extension(Extension::UnreachableDevices(ids));
             }
-            cost += compute_cost(&row.content);
+            cost += self.compute_row_cost(account, row.content.len());
             let is_first_message = last_id == 0 && row.job.is_none() && row.addressee_key.is_none();
             last_id = row.id;
             self.seal_row(account, &devices, row)?;
@@ -264,7 +361,7 @@ impl Batch<'_> {
             && let Some(row) = rows.next()?
             && row.get(0)?
         {
-            cost += compute_cost(&[]) + row.get::<_, usize>(1)?;
+            cost += self.compute_row_cost(account, row.get(1)?);
             row_count += 1;
         }
         Ok(row_count)
@@ -334,6 +431,9 @@ impl Batch<'_> {
         if job.is_some() {
             return table::store_job_key(self.database, row_id, key);
         }
+        if self.has_copy(recipient) {
+            self.copies.message_keys.push(key);
+        }
         let (status, content) = (SentStatus::Pending, Some(content.into()));
         let record = SentRecord { id, key, recipient, status, content };
         store_own_record(self.database, &record, self.anchor)?;
@@ -362,6 +462,10 @@ impl Batch<'_> {
         account: AccountId,
     ) -> Result<Result<ActiveDevices, Option<Vec<Device>>>> {
         let (database, now) = (self.database, self.sender.now);
+        let is_own = account == self.sender.account;
+        if let Some(active) = self.own_devices.as_ref().filter(|_| is_own) {
+            return Ok(Ok(active.clone()));
+        }
         let fetched = self.keys.fetched.remove(&account);
         self.keys.uncommitted.extend(fetched.clone().map(|fetched| (account, fetched)));
         match &fetched {
@@ -395,7 +499,11 @@ impl Batch<'_> {
         }
         let mut unreachable = self.sealer.select_sessions(account, &devices)?;
         unreachable.retain(|device| fetched.claimed_devices.contains(&device.id));
-        Ok(Ok(ActiveDevices { devices, unreachable, claimed }))
+        let active = ActiveDevices { devices, unreachable, claimed };
+        if is_own {
+            self.own_devices = Some(active.clone());
+        }
+        Ok(Ok(active))
     }
 
     /// The refresh of a stored list also claims the prekeys that `row` is expected to need.
@@ -458,3 +566,7 @@ fn select_devices(devices: &[Device], row: &QueuedRow) -> Vec<Device> {
 
 /// A recipient's device list is fetched again before the first message after this time.
 const DEVICE_LIST_LIFETIME: Duration = Duration::from_secs(60);
+/// Limits the copies of one batch to about 256 KiB and one message, and leaves it hundreds of short ones.
+const COPIED_CONTENT_WEIGHT: usize = 8;
+/// The copies of one batch fill at most 6 envelopes.
+const MAX_COPY_COUNT: usize = 8;

@@ -159,6 +159,7 @@ fn load_sealed_rows(database: &Connection, input: &mut Input, output: &mut Outpu
         let message = &envelope.message;
         input.submitted_through = message.key;
         input.budget.add_cost(message.flow.recipient, compute_cost(&message.ciphertext));
+        input.budget.copy_count += usize::from(message.is_sent_copy());
         output.sealed.push((id, envelope, incarnation));
     }
     Ok(())

@@ -50,13 +50,13 @@ pub(crate) fn derive_outcomes(
 ) -> Result<Vec<(MessageKey, MessageStatus)>> {
     let (gap, gap_time) = unread_gap.unzip();
     // A message that was sealed again after a recovery follows that recovery's `Reset`.
-    let rows = database.query_rows::<(Encoded<MessageKey>, bool, bool, u64)>(
+    let rows = database.query_rows::<(Encoded<MessageKey>, bool, bool, u64, bool)>(
         "WITH gap (incarnation, position, stored_at) AS (SELECT coalesce(?, incarnation),
          coalesce(?, position), coalesce(?, stored_at) FROM last_gap)
          SELECT key, device IS NULL,
          (gap.incarnation, gap.position) <= (sent.incarnation, sent.position)
          OR key_incarnation > sent.incarnation
-         AND (gap.incarnation, gap.position) <= (key_incarnation, 1), stored_at
+         AND (gap.incarnation, gap.position) <= (key_incarnation, 1), stored_at, is_unconfirmed
          FROM dropped_outcomes CROSS JOIN sent USING (key) CROSS JOIN gap
          WHERE (dropped_outcomes.incarnation, dropped_outcomes.position) <= (?, ?)
          AND status = ? AND NOT is_reported",
@@ -70,9 +70,11 @@ pub(crate) fn derive_outcomes(
         ),
     )?;
     let mut outcomes = Vec::new();
-    for (Encoded(key), is_own, follows_gap, gap_time) in rows {
-        // The entry for a failure can precede the copy of its message.
-        let is_delivered = follows_gap && (is_own || gap_time < key.timestamp().0);
+    for (Encoded(key), is_own, follows_gap, gap_time, is_unconfirmed) in rows {
+        // The entry for a failure can precede the copy of its message. A message that was never
+        // saved has no such entry.
+        let is_delivered =
+            follows_gap && (is_own || gap_time < key.timestamp().0 && !is_unconfirmed);
         let status = if is_delivered { MessageStatus::Delivered } else { MessageStatus::Unknown };
         outcomes.push((key, status));
     }

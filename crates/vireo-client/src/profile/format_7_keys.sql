@@ -1,2 +1,6 @@
 -- When the row first needed keys from its recipient's home, on the own home's clock.
 ALTER TABLE outbox ADD COLUMN keys_awaited_since INTEGER;
+
+-- Set while the message has an early copy, whose readers do not know that the home has saved it.
+ALTER TABLE sent ADD COLUMN is_unconfirmed INTEGER NOT NULL DEFAULT 0;
+CREATE INDEX sent_unconfirmed ON sent (id) WHERE is_unconfirmed AND device IS NULL;

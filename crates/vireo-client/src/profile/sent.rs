@@ -64,7 +64,7 @@ pub(crate) fn store_copied_record(
     cursor: Cursor,
 ) -> Result<()> {
     let previous = Cursor { position: cursor.position.saturating_sub(1), ..cursor };
-    insert_record(database, record, Some(device), previous.into())?;
+    let mut has_new_key = insert_record(database, record, Some(device), previous.into())?;
     let Some(mut key) = find_key(database, record.recipient, record.id)? else { return Ok(()) };
     // A restored or recovered profile may have sent the message again under another key.
     if key != record.key {
@@ -76,10 +76,16 @@ pub(crate) fn store_copied_record(
                  addressee_key = coalesce(addressee_key, ?) WHERE message_id = ?",
                 (record.key.0, undecided_key, record.id.0),
             )?;
-            key = record.key;
+            (key, has_new_key) = (record.key, true);
         } else if !is_delivered(record.status) {
             return Ok(());
         }
+    }
+    // A pending message's content is copied before it is saved, and its status alone afterwards.
+    let is_early = record.status == SentStatus::Pending && record.content.is_some();
+    if has_new_key || !is_early {
+        let sql = "UPDATE sent SET is_unconfirmed = ?1 WHERE key = ?2 AND is_unconfirmed != ?1";
+        database.execute_cached(sql, (is_early, key.0))?;
     }
     raise_status(database, key, record.status)?;
     if let Some(status) = take_early_failure(database, key)? {

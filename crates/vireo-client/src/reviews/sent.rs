@@ -10,6 +10,7 @@ use vireo_reliability::Backoff;
 
 use crate::Result;
 use crate::context::Context;
+use crate::copies::confirm_early_copies;
 use crate::key_fetch::fetch_device_list;
 use crate::profile::scan_cursor::load_scan_start;
 use crate::profile::sql::{Encoded, Statements};
@@ -52,6 +53,7 @@ impl Context {
                 repairs.review_missing_offers()?;
                 repairs.fail_stale_offers(stale_before)?;
             }
+            confirm_early_copies(database, own)?;
             repairs.queue_overdue_receipts()?;
             repairs.take_due_recipients()
         });

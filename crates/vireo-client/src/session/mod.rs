@@ -5,6 +5,7 @@
 
 mod call_queue;
 mod connection;
+mod copy_barriers;
 mod device;
 mod driver;
 mod fair_queue;

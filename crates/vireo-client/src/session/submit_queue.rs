@@ -12,6 +12,7 @@ use vireo_protocol::{
 use vireo_reliability::PendingRequests;
 
 use super::SessionOptions;
+use super::copy_barriers::{CopyBarriers, Dependency};
 use super::fair_queue::{Class, FairQueue};
 use super::upload_window::{MAX_WINDOW_BYTES, Transmission, UploadWindow};
 use crate::draft::Saved;
@@ -29,7 +30,8 @@ pub enum Submission {
         /// The key of an earlier attempt; `None` assigns the device's next key.
         key: Option<MessageKey>,
     },
-    /// An envelope that the caller has stored.
+    /// An envelope that the caller has stored. A [sent copy](Message::is_sent_copy) is saved before each
+    /// later submission with a higher key, unless the home refuses it.
     Signed {
         /// The message.
         envelope: Envelope,
@@ -54,6 +56,7 @@ pub(super) struct Signer<'a> {
 pub(super) struct SubmitQueue {
     /// Never transmitted.
     waiting: FairQueue<(Submission, SubmitCallback)>,
+    barriers: CopyBarriers<(Submission, SubmitCallback)>,
     /// Signed and without a final result, by sequence number.
     window: BTreeMap<u64, (Submit, SubmitCallback, Class)>,
     window_bytes: usize,
@@ -99,14 +102,21 @@ impl SubmitQueue {
     }
 
     pub fn push_submission(&mut self, submission: Submission, callback: SubmitCallback) {
-        if self.waiting.item_count() >= MAX_WAITING_SUBMISSIONS {
+        if self.waiting.item_count() + self.barriers.held_count() >= MAX_WAITING_SUBMISSIONS {
             return callback(Err(Error::InvalidArgument(format!(
                 "the session already holds {MAX_WAITING_SUBMISSIONS} unsent submissions"
             ))));
         }
-        let (recipient, byte_count) =
-            (submission.recipient(), count_bytes(submission.ciphertext()));
-        self.waiting.push_item(recipient, byte_count, (submission, callback));
+        self.barriers.hold_item(submission.is_sent_copy(), (submission, callback));
+        self.release_submissions();
+    }
+
+    fn release_submissions(&mut self) {
+        while let Some((submission, callback)) = self.barriers.release_item() {
+            let (recipient, byte_count) =
+                (submission.recipient(), count_bytes(submission.ciphertext()));
+            self.waiting.push_item(recipient, byte_count, (submission, callback));
+        }
     }
 
     /// Passes each submit that is due to `transmit`, which returns its request id.
@@ -130,9 +140,16 @@ impl SubmitQueue {
                 return;
             }
             let Message { flow, key, .. } = submit.envelope.message;
-            let highest_key = self.unconfirmed_keys.entry(flow.recipient).or_insert(key);
-            let after = Some(*highest_key).filter(|&previous| previous < key);
-            *highest_key = key.max(*highest_key);
+            let highest_key = self.unconfirmed_keys.get(&flow.recipient).copied();
+            let previous_key = highest_key.filter(|&previous| previous < key);
+            let Dependency::After(after) =
+                self.barriers.find_dependency(sequence, flow, key, previous_key)
+            else {
+                self.first_unsent_sequence = sequence;
+                return;
+            };
+            self.unconfirmed_keys
+                .insert(flow.recipient, highest_key.map_or(key, |highest| highest.max(key)));
             let transmission = self.upload.start_transmission(now, self.unanswered.is_empty());
             let request_id = transmit(Submit { after, ..submit.clone() });
             self.unanswered.insert_with_id(request_id, (sequence, transmission));
@@ -197,6 +214,7 @@ impl SubmitQueue {
         }
         let Some((submit, callback, class)) = self.window.remove(&sequence) else { return };
         self.damaged_since.remove(&sequence);
+        self.barriers.finish_copy(sequence);
         let Message { flow, key, ciphertext } = submit.envelope.message;
         let byte_count = count_bytes(&ciphertext);
         self.window_bytes -= byte_count;
@@ -233,7 +251,8 @@ impl SubmitQueue {
         let mut failed = std::mem::replace(self, Self::new(self.last_assigned_key));
         let callbacks = failed.window.into_values().map(|(_, callback, _)| callback);
         let waiting = std::iter::from_fn(|| failed.waiting.pop_item(true));
-        for callback in callbacks.chain(waiting.map(|((_, callback), _)| callback)) {
+        let waiting = waiting.map(|(item, _)| item).chain(failed.barriers.into_held_items());
+        for callback in callbacks.chain(waiting.map(|(_, callback)| callback)) {
             callback(Err(error.clone()));
         }
     }
@@ -269,6 +288,10 @@ impl SubmitQueue {
             }
             match submission {
                 Submission::Signed { envelope, incarnation } => {
+                    if envelope.message.is_sent_copy() {
+                        self.barriers.start_copy(self.next_sequence, envelope.message.key);
+                        self.release_submissions();
+                    }
                     let submit = Submit::new(envelope, None, incarnation);
                     self.window.insert(self.next_sequence, (submit, callback, class));
                 }
@@ -303,6 +326,10 @@ impl Submission {
         }
     }
 
+    fn is_sent_copy(&self) -> bool {
+        matches!(self, Self::Signed { envelope, .. } if envelope.message.is_sent_copy())
+    }
+
     pub(super) fn ciphertext(&self) -> &Blob {
         match self {
             Self::Unsigned { ciphertext, .. } => ciphertext,
@@ -329,7 +356,7 @@ mod tests {
     use std::collections::HashSet;
 
     use rand::prelude::*;
-    use vireo_protocol::ApiError;
+    use vireo_protocol::{ApiError, Signature};
 
     use super::*;
 
@@ -363,6 +390,63 @@ mod tests {
     #[test]
     fn flows_keep_their_order_through_refusals_reordered_responses_and_lost_connections() {
         (0..300).for_each(check_seed);
+    }
+
+    #[test]
+    fn message_is_saved_only_after_its_copy() {
+        let device_key = &SecretKey::from_seed([1; 32]);
+        let (signer, options) = (create_signer(device_key), SessionOptions::default());
+        for seed in 0..300 {
+            let (mut random, mut queue) = (StdRng::seed_from_u64(seed), SubmitQueue::default());
+            let (mut key, mut copy_key) = (MessageKey::MIN, None);
+            let (mut copy_keys, mut saved_keys) = (HashMap::new(), HashSet::new());
+            let mut now = Instant::now();
+            while copy_keys.len() < 40 || queue.has_unsent() || !queue.window.is_empty() {
+                while copy_keys.len() < 40 && random.random_ratio(4, 5) {
+                    key = MessageKey::generate_after(key, signer.now);
+                    let (mut ciphertext, index) = (
+                        vec![0; *[40, 99_000].choose(&mut random).unwrap()],
+                        random.random_range(5..9),
+                    );
+                    let recipient =
+                        if index == 5 { signer.account } else { AccountId([index; 32]) };
+                    copy_keys.insert(key, copy_key);
+                    if index == 5 {
+                        ciphertext[..33].copy_from_slice(&[&[3], &recipient.0[..]].concat());
+                        copy_key = Some(key);
+                    }
+                    let flow =
+                        FlowId { sender: signer.account, device: device_key.to_id(), recipient };
+                    let message = Message { flow, key, ciphertext: ciphertext.into() };
+                    let envelope =
+                        Envelope { message, proof: Vec::new(), signature: Signature([0; 64]) };
+                    let callback = Box::new(|result: Result<_>| assert!(result.is_ok()));
+                    queue
+                        .push_submission(Submission::Signed { envelope, incarnation: 1 }, callback);
+                }
+                let mut submits = Vec::new();
+                queue.poll_transmit(now, &signer, |submit| {
+                    submits.push(submit);
+                    submits.len() as u64
+                });
+                for (request_id, submit) in (1..).zip(submits) {
+                    let key = submit.envelope.message.key;
+                    let result = if random.random_ratio(1, 6) {
+                        Err(ApiError::new(ErrorCode::Unavailable, "refused").into())
+                    } else if submit.after.is_some_and(|after| !saved_keys.contains(&after)) {
+                        Err(ApiError::new(ErrorCode::AfterNotSaved, "refused").into())
+                    } else {
+                        let is_copied = copy_keys[&key].is_none_or(|key| saved_keys.contains(&key));
+                        assert!(is_copied, "seed {seed}: a message precedes its copy");
+                        saved_keys.insert(key);
+                        Ok(MessageStatus::Pending)
+                    };
+                    queue.handle_response(request_id, result, now, signer.now, &options);
+                }
+                now += Duration::from_secs(3600);
+            }
+            assert_eq!(saved_keys.len(), 40, "seed {seed}");
+        }
     }
 
     #[test]
