@@ -113,3 +113,33 @@ async fn copy_of_an_unsaved_message_is_not_taken_for_delivered_after_the_window(
     assert_eq!(fetch_status(&alice, bob.account()).await, Some(SentStatus::Unknown));
     assert_eq!(fetch_status(&alice, bob.account()).await, Some(SentStatus::Unknown));
 }
+
+#[tokio::test]
+async fn device_fetches_the_copies_that_did_not_fit_its_timeline() {
+    let federation = TestFederation::start_with(1, |spec| {
+        spec.cluster.relays[0].config_overrides =
+            toml::toml! { limits.max_timeline_bytes = 8_000_000 };
+    })
+    .await;
+    let [alice, job, bob] = create_devices(&federation).await;
+    drop((alice, job));
+    // This device never reads its timeline.
+    let job = federation.open_client("job").await;
+    let texts = Vec::from_iter((0..60).map(|index| format!("{index:02}").repeat(120_000)));
+    for text in &texts {
+        super::send_text(&job, bob.account(), text).await;
+        apply_timeout(bob.synchronize()).await.unwrap();
+    }
+
+    let alice = federation.open_client("alice").await;
+    assert_ne!(count_gaps(&alice, job.device()).await, 0, "the home has discarded no copy");
+    wait_until(async || {
+        // This answers the requests.
+        let job = federation.open_client("job").await;
+        apply_timeout(job.get_account()).await.unwrap();
+        apply_timeout(job.close()).await.unwrap();
+        list_texts(&alice, bob.account()).await.len() == texts.len()
+    })
+    .await;
+    assert!(list_texts(&alice, bob.account()).await == texts);
+}

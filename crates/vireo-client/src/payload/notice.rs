@@ -63,6 +63,17 @@ pub(crate) enum Notice {
     OnlyDeviceKey { device: DeviceId, key: MessageKey },
     /// Deletes a message: from its `author` to both accounts, or else from a device to its own account.
     Deleted { author: AccountId, target: Target, is_for_everyone: bool },
+    /// Asks `device` of the same account to repeat the envelopes of copies in `range`.
+    CopyRangeRequest { device: DeviceId, range: KeyRange },
+    /// Ends the answer to the request of `device`, which has yet to request `range`.
+    CopyRangeRest { device: DeviceId, range: KeyRange },
+}
+
+/// Includes both ends.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub(crate) struct KeyRange {
+    pub first: MessageKey,
+    pub last: MessageKey,
 }
 
 impl Notice {
@@ -111,7 +122,7 @@ impl Notice {
 
     /// Returns whether the notice asks `own_device` for a new session.
     pub fn is_request_to(&self, own_device: DeviceId) -> bool {
-        matches!(self, Self::RepairRequest { device, .. } | Self::CopyRequest { device, .. } | Self::Replayed { device, .. } if *device == own_device)
+        matches!(self, Self::RepairRequest { device, .. } | Self::CopyRequest { device, .. } | Self::CopyRangeRequest { device, .. } | Self::Replayed { device, .. } if *device == own_device)
     }
 
     /// Returns whether `own_device` handles the notice even if it does not read its timeline.

@@ -109,6 +109,11 @@ impl EntryReader<'_> {
             {
                 repairs.repeat_copies(peer.device, key)
             }
+            Notice::CopyRangeRequest { range, .. }
+                if is_request && peer.account == self.recipient.account =>
+            {
+                repairs.repeat_copy_range(peer.device, range)
+            }
             Notice::Blocks { ref observations } if peer.account == self.recipient.account => {
                 store_block_report(self.database, self.entry_incarnation, peer.device, observations)
             }

@@ -9,7 +9,7 @@ use crate::copies::update_status;
 use crate::device_changes::apply_changes;
 use crate::omitted_copies::{create_omission_entry, is_key_forgotten};
 use crate::payload::Original;
-use crate::payload::notice::Notice;
+use crate::payload::notice::{KeyRange, Notice};
 use crate::peer::Peer;
 use crate::profile::outbox::{Job, find_job, queue_notice, repeat_notices};
 use crate::profile::sent::{
@@ -44,6 +44,11 @@ impl Repairs<'_> {
             }
             Notice::CopyRequest { device, key } if is_own_account && device == self.own.device => {
                 self.repeat_copies(sender.device, key).map(|()| EntryKind::Control)
+            }
+            Notice::CopyRangeRest { device, range }
+                if is_own_account && device == self.own.device =>
+            {
+                self.record_discarded_copies(sender.device, range).map(|()| EntryKind::Control)
             }
             Notice::Undelivered { recipient, key, outbox_id, status } if is_own_account => {
                 raise_status(self.database, key, status)?;
@@ -95,6 +100,10 @@ impl Repairs<'_> {
                 update_status(self.database, self.own, key, status)?;
             } else if recipient == self.own.account && status == SentStatus::Unknown {
                 // The home has discarded copies.
+                self.record_discarded_copies(
+                    device,
+                    KeyRange { first: key, last: MessageKey::MAX },
+                )?;
                 return Ok(EntryKind::SentMessagesMissing { device, key });
             } else {
                 raise_status(self.database, key, status)?;

@@ -4,6 +4,7 @@
 //! handled in the transaction that stores its history entry. `docs/encryption.md` has the rules.
 
 mod copied_messages;
+pub(crate) mod discarded_copies;
 pub(crate) mod failures;
 pub(crate) mod forgotten_messages;
 pub(crate) mod inherited;

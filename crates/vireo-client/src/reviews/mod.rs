@@ -26,6 +26,7 @@ use crate::profile::device_lists::{
 use crate::profile::history::load_cursor;
 use crate::profile::properties::Property;
 use crate::repair::Repairs;
+use crate::repair::discarded_copies::has_discarded_copies;
 use crate::repair::requester::list_senders;
 
 impl Context {
@@ -47,13 +48,20 @@ impl Context {
     pub async fn review_repairs(&self, may_retry: bool) -> Result<()> {
         self.replace_suspect_prekeys().await?;
         let senders = self.profile.read(list_senders).await?;
-        if senders.is_empty() {
+        let has_discarded = self.profile.read(has_discarded_copies).await?;
+        if senders.is_empty() && !has_discarded {
             return Ok(());
         }
         // An unread entry may be the answer.
         let info = self.session.wait_for_login().await?;
         let end = Cursor { incarnation: info.route.incarnation, position: info.last_position };
         if self.profile.read(load_cursor).await? >= end {
+            if has_discarded {
+                let (own, now) = (self.to_recipient(), self.session.wait_for_relay_time().await?);
+                let request =
+                    move |database: &_| Repairs { database, own, now }.request_discarded_copies();
+                self.profile.write(request).await?;
+            }
             try_join_all(senders.into_iter().map(|sender| self.review_sender(sender, may_retry)))
                 .await?;
             self.outbox_wakeup.notify_one();
