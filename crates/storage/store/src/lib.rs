@@ -46,8 +46,8 @@ pub use log::{Log, LogReader, RecordLocation, SurplusSegments, enable_direct_io,
 pub use overlapped_writes::{MAX_OVERLAPPED_WRITES, MIN_OVERLAPPED_BYTES, OverlappedWrites};
 pub use pacing::Pacer;
 pub use restart_record::{
-    MAX_RESUMPTION_DELAY, RecordTime, RestartRecord, UPTIME_CLOCK, read_uptime_ms,
-    remove_restart_records,
+    MAX_RESUMPTION_DELAY, RecordTime, RestartRecord, UPTIME_CLOCK, read_unslewed_clock,
+    read_uptime_ms, remove_restart_records,
 };
 pub use store::Store;
 pub use writer::Writer;

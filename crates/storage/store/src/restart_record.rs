@@ -65,20 +65,21 @@ impl<T: Serialize + DeserializeOwned> RestartRecord<T> {
     }
 }
 
-/// The time of a write, as the uptime including suspend and the wall clock, in milliseconds.
+/// The time of a write, as the uptime including suspend, the wall clock and [`read_unslewed_clock`], in milliseconds.
 #[derive(Clone, Copy, Debug, Serialize, serde::Deserialize)]
-pub struct RecordTime([u64; 2]);
+pub struct RecordTime([u64; 3]);
 
 impl RecordTime {
     /// Returns an upper bound of the time since the write. A virtual machine that is reverted with
     /// its memory has an old uptime, but sets its wall clock.
     pub fn measure_age(self) -> Duration {
         let now = Self::read_clocks();
-        Duration::from_millis(1 + self.0[0].abs_diff(now.0[0]).max(self.0[1].abs_diff(now.0[1])))
+        let ages_ms = self.0.iter().zip(now.0).map(|(then, now)| then.abs_diff(now));
+        Duration::from_millis(1 + ages_ms.fold(0, u64::max))
     }
 
     fn read_clocks() -> Self {
-        let times = [UPTIME_CLOCK, ClockId::Realtime].map(clock_gettime);
+        let times = [UPTIME_CLOCK, ClockId::Realtime, UNSLEWED_CLOCK].map(clock_gettime);
         Self(times.map(|time| time.tv_sec as u64 * 1000 + time.tv_nsec as u64 / 1_000_000))
     }
 }
@@ -194,6 +195,17 @@ pub const UPTIME_CLOCK: ClockId = ClockId::Boottime;
 /// On macOS the monotonic clock includes suspend.
 #[cfg(not(target_os = "linux"))]
 pub const UPTIME_CLOCK: ClockId = ClockId::Monotonic;
+
+/// Returns the time on a clock whose rate no time daemon changes. chrony slews the others by up to 8.3%.
+pub fn read_unslewed_clock() -> Duration {
+    let time = clock_gettime(UNSLEWED_CLOCK);
+    Duration::new(time.tv_sec as u64, time.tv_nsec as u32)
+}
+
+#[cfg(target_os = "linux")]
+const UNSLEWED_CLOCK: ClockId = ClockId::MonotonicRaw;
+#[cfg(not(target_os = "linux"))]
+const UNSLEWED_CLOCK: ClockId = ClockId::Monotonic;
 
 /// For this long, a process that has ended counts as paused, and its successor may continue for it.
 pub const MAX_RESUMPTION_DELAY: Duration = Duration::from_mins(1);

@@ -6,10 +6,11 @@
 use std::collections::{BTreeSet, HashMap};
 use std::convert::Infallible;
 use std::io;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use futures_util::future::join_all;
 use parking_lot::Mutex;
+use vireo_storage::read_unslewed_clock;
 
 use super::Progress;
 use crate::ReplicationError;
@@ -21,22 +22,25 @@ use crate::types::LogId;
 /// The starts of other nodes that this process has observed, and their confirmations of its own.
 pub(crate) struct Confirmations {
     /// When each address last requested a report, and an upper bound for all other addresses.
-    report_times: Mutex<(HashMap<String, Instant>, Instant)>,
+    report_times: Mutex<(HashMap<String, Duration>, Duration)>,
     /// The nodes that have confirmed this node's restart record.
     pub(super) addresses: Mutex<BTreeSet<String>>,
 }
 
 impl Confirmations {
     pub fn new() -> Self {
-        Self { report_times: (HashMap::new(), Instant::now()).into(), addresses: Mutex::default() }
+        Self {
+            report_times: (HashMap::new(), read_unslewed_clock()).into(),
+            addresses: Mutex::default(),
+        }
     }
 
     pub fn record_report_request(&self, address: &str) {
         let (times, other_time) = &mut *self.report_times.lock();
         if times.len() > MAX_MEMBER_COUNT {
-            (*times, *other_time) = (HashMap::new(), Instant::now());
+            (*times, *other_time) = (HashMap::new(), read_unslewed_clock());
         }
-        times.insert(address.to_owned(), Instant::now());
+        times.insert(address.to_owned(), read_unslewed_clock());
     }
 }
 
@@ -50,7 +54,7 @@ pub(crate) fn measure_time_without_start(
     let running = node.running.get().filter(|running| running.has_reached_bound())?;
     let (times, other_time) = &*node.confirmations.report_times.lock();
     (!running.log.may_have_barrier_after(last_log_id))
-        .then(|| times.get(address).unwrap_or(other_time).elapsed())
+        .then(|| read_unslewed_clock().saturating_sub(*times.get(address).unwrap_or(other_time)))
 }
 
 /// Call it before each request for a report, because that makes every later answer negative.
@@ -109,7 +113,7 @@ pub(crate) async fn refresh_record(
 }
 
 const REFRESH_INTERVAL: Duration = Duration::from_secs(1);
-/// Twice the highest rate at which NTP adjusts a clock.
+/// Twice the error of 500 ppm that NTP allows an oscillator. Both nodes read clocks that are never slewed.
 const MAX_CLOCK_RATE_RATIO: f64 = 1.001;
 const MAX_REQUEST_COUNT: usize = 8;
 
