@@ -46,10 +46,11 @@ impl Repairs<'_> {
     /// Queues an envelope for each sender whose receipts are overdue, oldest first, within the budget.
     pub fn queue_overdue_receipts(self) -> Result<()> {
         let senders = self.database.query_rows(
-            "SELECT sender FROM read_ranges INDEXED BY read_ranges_unsent WHERE unsent_since <= ?
-             AND NOT EXISTS (SELECT 1 FROM outbox_queued WHERE recipient = sender)
-             GROUP BY sender ORDER BY min(unsent_since) LIMIT ?",
-            ((self.now - RECEIPT_DELAY).0, MAX_CREDIT / RECEIPT_COST),
+            "SELECT sender FROM (
+             SELECT sender, unsent_since FROM read_ranges INDEXED BY read_ranges_overdue
+             WHERE unsent_since <= ? AND NOT EXISTS (SELECT 1 FROM outbox_queued WHERE recipient = sender)
+             ORDER BY unsent_since LIMIT ?) GROUP BY sender ORDER BY min(unsent_since) LIMIT ?",
+            ((self.now - RECEIPT_DELAY).0, MAX_REVIEWED_RANGES, MAX_CREDIT / RECEIPT_COST),
         )?;
         if senders.is_empty() {
             return Ok(());
@@ -143,3 +144,5 @@ const RECEIPT_COST: u64 = 25;
 /// Four further envelopes a day, which is 1% of an account's messages at the design load.
 const REFILL_INTERVAL_MS: u64 = 24 * 3_600_000 / (4 * RECEIPT_COST);
 const MAX_CREDIT: u64 = 256 * RECEIPT_COST;
+/// Four for each envelope that the budget can allow.
+const MAX_REVIEWED_RANGES: usize = 1024;

@@ -114,9 +114,9 @@ impl Repairs<'_> {
             self.database.execute_cached(sql, (self.now.0, account.0))?;
         }
         self.database.execute_cached(
-            "DELETE FROM recipients WHERE sent_at < max(checked_at - ?, ?)
+            "DELETE FROM recipients WHERE sent_at < ?3 - ?1 AND sent_at < max(checked_at - ?1, ?2)
              AND account NOT IN (SELECT recipient FROM offers)",
-            (MAX_RESEND_AGE.as_millis() as u64, (self.now - MAX_FAILING_CHECK_AGE).0),
+            (MAX_RESEND_AGE.as_millis() as u64, (self.now - MAX_FAILING_CHECK_AGE).0, self.now.0),
         )?;
         Ok(())
     }
@@ -133,3 +133,42 @@ const MAX_CHECK_INTERVAL: Duration = Duration::from_hours(24);
 const MAX_FAILING_CHECK_AGE: Duration = Duration::from_hours(365 * 24);
 /// For one review; below a home's default limit of 500 key queries a second.
 pub(crate) const MAX_CHECKED_RECIPIENTS: usize = 256;
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+    use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+
+    use super::*;
+    use crate::test_device::TestDevice;
+
+    /// Returns the number of SQLite instructions in the review that each `close` runs.
+    fn count_review_steps(contact_count: u64) -> u64 {
+        let (mut device, now) = (TestDevice::generate(), Timestamp::now());
+        let (own, database) = (device.to_recipient(), &mut device.database);
+        let (past, future) = (now.0 - 3_600_000, now.0 + 3_600_000);
+        database.execute_batch(&format!(
+            "WITH RECURSIVE numbers (number) AS
+             (SELECT 1 UNION ALL SELECT number + 1 FROM numbers WHERE number < {contact_count})
+             INSERT INTO recipients SELECT randomblob(32), 1, 0, {past}, {past}, {future}, 0 FROM numbers;
+             INSERT INTO read_ranges SELECT account, 0, zeroblob(8), zeroblob(16), zeroblob(16), 1, {past}
+             FROM recipients"
+        )).unwrap();
+        let step_count = Arc::new(AtomicU64::new(0));
+        let counter = step_count.clone();
+        database
+            .progress_handler(1, Some(move || counter.fetch_add(1, Relaxed) == u64::MAX))
+            .unwrap();
+        let repairs = Repairs { database, own, now };
+        repairs.queue_overdue_receipts().unwrap();
+        assert!(repairs.take_due_recipients().unwrap().is_empty());
+        repairs.store_checks(Vec::new()).unwrap();
+        step_count.load(Relaxed)
+    }
+
+    #[test]
+    fn cost_of_a_review_does_not_grow_with_the_contacts() {
+        let [few, many] = [2000, 20_000].map(count_review_steps);
+        assert!(many < few + few / 10, "{few} steps for 2,000 contacts, and {many} for 20,000");
+    }
+}

@@ -3,10 +3,11 @@
 use std::path::PathBuf;
 use std::sync::OnceLock;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::Result;
 use indicatif::{ProgressBar, ProgressDrawTarget, ProgressStyle};
+use parking_lot::Mutex;
 use vireo_client::{Client, Error, ErrorCode, PlacementStatus};
 
 use crate::Context;
@@ -27,6 +28,8 @@ pub(super) struct Invocation {
     client: OnceLock<Client>,
     progress: ProgressBar,
     has_retried: AtomicBool,
+    /// The most bytes that an attempt of a move has copied, and when. A restart is no progress.
+    copy_progress: Mutex<(u64, Option<Instant>)>,
 }
 
 impl Invocation {
@@ -41,6 +44,7 @@ impl Invocation {
             timeout: option.timeout,
             client: OnceLock::new(),
             has_retried: AtomicBool::new(false),
+            copy_progress: Mutex::default(),
             progress: ProgressBar::hidden().with_style(ProgressStyle::default_spinner()),
         })
     }
@@ -102,6 +106,10 @@ impl Invocation {
                 )
             }
             Ok(PlacementStatus::Copying { copied_bytes, estimated_bytes, .. }) => {
+                let mut copy_progress = self.copy_progress.lock();
+                if copied_bytes > copy_progress.0 {
+                    *copy_progress = (copied_bytes, Some(Instant::now()));
+                }
                 let style = ProgressStyle::with_template("{msg} {bar:30} {bytes}/{total_bytes}");
                 self.progress.set_style(style.expect("the template is a valid constant"));
                 self.progress.set_length(estimated_bytes.max(copied_bytes));
@@ -134,6 +142,7 @@ impl Invocation {
     fn is_transfer_progressing(&self) -> bool {
         let progressed_at = self.client.get().and_then(Client::transfer_progressed_at);
         progressed_at.is_some_and(|time| time.elapsed() < TRANSFER_STALL_TIMEOUT)
+            || self.copy_progress.lock().1.is_some_and(|time| time.elapsed() < COPY_STALL_TIMEOUT)
     }
 
     async fn apply_timeout<T>(
@@ -212,11 +221,38 @@ const DEFAULT_TIMEOUT: Duration = Duration::from_secs(30);
 /// A short `--timeout` for the network must still let a message reach the outbox.
 const MIN_PROFILE_TIMEOUT: Duration = Duration::from_secs(5);
 const TRANSFER_STALL_TIMEOUT: Duration = Duration::from_secs(10);
+/// Also covers the fence and the commit that follow the last chunk.
+const COPY_STALL_TIMEOUT: Duration = Duration::from_secs(60);
 const DEFAULT_LONG_TIMEOUT: Duration = Duration::from_secs(600);
 
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[tokio::test]
+    async fn move_outlasts_the_default_timeout_only_while_it_copies() {
+        let context = Context { output: Output::new(true), profile: Some("unused".into()) };
+        for copied_bytes in [0, 1] {
+            let invocation = Invocation::new(&context, TimeoutOption { timeout: None }).unwrap();
+            invocation.has_retried.store(true, Relaxed);
+            let (source, source_reachable) = (vireo_protocol::RelayId([1; 32]), true);
+            let status = PlacementStatus::Copying {
+                source,
+                source_reachable,
+                copied_bytes,
+                estimated_bytes: 9,
+            };
+            invocation.show_progress(Ok(status));
+            let duration =
+                if copied_bytes == 0 { DEFAULT_TIMEOUT } else { Duration::from_millis(50) };
+            let operation = async {
+                tokio::time::sleep(duration).await;
+                Ok(())
+            };
+            let result = invocation.apply_timeout(Duration::ZERO, "the move", operation).await;
+            assert_eq!(result.is_ok(), copied_bytes > 0, "{result:?}");
+        }
+    }
 
     #[tokio::test]
     async fn timeout_names_only_the_progress_of_its_own_operation() {
