@@ -188,6 +188,10 @@ impl<'a> Sealer<'a> {
         self.reserved_keys = keys.into_iter().rev().collect();
     }
 
+    pub fn has_reserved_keys(&self) -> bool {
+        !self.reserved_keys.is_empty()
+    }
+
     /// Adds `extension` to the next envelope.
     pub fn add_extension(&mut self, extension: Extension) {
         self.extensions.push(extension);

@@ -236,6 +236,7 @@ impl Batch<'_> {
         }
         let (cost, fetch) = self.seal_for_recipient(account, last_id, usize::MAX)?;
         let is_complete = cost > 0 && fetch.is_none();
+        debug_assert!(self.sealer.has_reserved_keys(), "a copy may follow its messages");
         fetches.extend(fetch);
         Ok(is_complete)
     }
