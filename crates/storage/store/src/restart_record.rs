@@ -8,13 +8,13 @@ use std::io::{self, Read};
 use std::marker::PhantomData;
 use std::os::unix::fs::{DirBuilderExt, FileExt, MetadataExt};
 use std::path::{Path, PathBuf};
-use std::sync::Once;
+use std::sync::{LazyLock, Once};
 use std::time::Duration;
 
 use rustix::time::{ClockId, clock_gettime};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
-use xxhash_rust::xxh3::xxh3_64;
+use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 /// The writer of one record. Without a memory file system it stores nothing.
 pub struct RestartRecord<T> {
@@ -107,7 +107,7 @@ pub fn remove_restart_records(suffix: &str) -> io::Result<()> {
 fn encode_value(value: &impl Serialize) -> Vec<u8> {
     let mut content = postcard::to_extend(&(RecordTime::read_clocks(), value), vec![0; 8])
         .expect("a record has a postcard encoding");
-    let checksum = xxh3_64(&content[8..]);
+    let checksum = compute_checksum(&content[8..]);
     content[..8].copy_from_slice(&checksum.to_le_bytes());
     content
 }
@@ -116,7 +116,12 @@ fn encode_value(value: &impl Serialize) -> Vec<u8> {
 fn decode_value<T: DeserializeOwned>(content: &[u8]) -> Option<(RecordTime, T)> {
     let (checksum, content) = content.split_first_chunk()?;
     let (value, rest) = postcard::take_from_bytes(content).ok()?;
-    (xxh3_64(content.strip_suffix(rest)?) == u64::from_le_bytes(*checksum)).then_some(value)
+    (compute_checksum(content.strip_suffix(rest)?) == u64::from_le_bytes(*checksum))
+        .then_some(value)
+}
+
+fn compute_checksum(content: &[u8]) -> u64 {
+    xxh3_64_with_seed(content, BOOT_SEED.unwrap_or(0))
 }
 
 fn create_file(name: &str) -> io::Result<File> {
@@ -130,7 +135,9 @@ fn create_file(name: &str) -> io::Result<File> {
 
 /// Any user can create the directory first, so its owner and mode are checked.
 fn open_directory() -> io::Result<PathBuf> {
-    check_memory_file_system(MEMORY_FILE_SYSTEM)?;
+    if BOOT_SEED.is_none() {
+        check_memory_file_system(MEMORY_FILE_SYSTEM)?;
+    }
     let user_id = rustix::process::geteuid().as_raw();
     let directory = Path::new(MEMORY_FILE_SYSTEM).join(format!("vireo-records-{user_id}"));
     match DirBuilder::new().mode(0o700).create(&directory) {
@@ -147,7 +154,12 @@ fn open_directory() -> io::Result<PathBuf> {
     Ok(directory)
 }
 
-/// In a chroot, `path` can be on a disk, where an unsynced and outdated record would survive a reboot.
+/// Seeds the checksums with the kernel's boot id. In a chroot, [`MEMORY_FILE_SYSTEM`] can be on a disk,
+/// where an unsynced and outdated record would survive a reboot.
+static BOOT_SEED: LazyLock<Option<u64>> =
+    LazyLock::new(|| Some(xxh3_64(&fs::read("/proc/sys/kernel/random/boot_id").ok()?)));
+
+/// Without a boot id, only the file system's type shows that a reboot removes the records.
 fn check_memory_file_system(path: &str) -> io::Result<()> {
     const TMPFS_MAGIC: u32 = 0x0102_1994;
     match rustix::fs::statfs(path)?.f_type as u32 {
@@ -217,6 +229,15 @@ const RETENTION: Duration = Duration::from_hours(7 * 24);
 #[cfg(all(test, target_os = "linux"))]
 mod tests {
     use super::*;
+
+    #[test]
+    fn record_of_another_boot_is_ignored() {
+        let mut content = encode_value(&7u8);
+        assert!(decode_value::<u8>(&content).is_some());
+        let checksum = xxh3_64_with_seed(&content[8..], 0);
+        content[..8].copy_from_slice(&checksum.to_le_bytes());
+        assert!(decode_value::<u8>(&content).is_none());
+    }
 
     #[test]
     fn file_system_other_than_tmpfs_is_refused() {
