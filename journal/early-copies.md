@@ -25,6 +25,9 @@ delivery, so a copy is *unconfirmed* until an outcome or a status follows. A dev
   claim a prekey for each attempt while the recipient's home is down.
 - Confirming each save at once would add a fourth envelope to the three of a message. The outcome confirms it, and a review sends a status only for those that stay pending.
 
+The cost for accounts with several devices has not been measured. By construction, a device's first message in a minute waits one more round trip for its own devices' keys, and a bulk send
+is limited to about 570 short messages for each round trip.
+
 **Discarded copies.** With bounded space and a device that never reads, the home must either stop the sender or drop copies. Stopping it was rejected before,
 because a notifier with an idle second device would block. The sending device keeps the messages anyway, so the reader now requests the discarded range from it, 4 MiB at a time,
 and only at the end of its timeline. A request for each `unknown` entry would have been quadratic, because every incoming message starts a new run.
