@@ -43,6 +43,7 @@ wait costs throughput. So the wait ends at 64 inputs. That limit is not measured
 In `comparison/quiet.toml` (four cores for each relay), the first version used 0.66, 0.56 and 0.85* cores against 0.54, 0.56 and 0.62, and the median relay
 100 MiB against 78. The guess that an event wakes only one loop was wrong: a frame from a peer wakes the link's loop and then the account's, and a
 group wakes each loop that has a commit in it. All loops therefore share a thread below 0.6 cores, as the Tokio tasks did. A task changes threads at its next poll.
+With that and the changes below (dc592542), the six relays used 0.52, 0.53 and 0.56 cores, and the median one 85, 82 and 89 MiB. Those runs did not alternate with the earlier ones.
 
 A quiet one-core relay (114 messages/s each way, 1,500 devices) woke its loop 290 times a second, its log 340 times, its Tokio thread 250 times and its mirror host 170 times.
 The loop had 49% of the CPU time, and the rest went to 90 groups and 45 syncs for other relays each second. Every function ran on cold caches, so the cost follows the wake-ups.
@@ -51,7 +52,8 @@ That is not built.
 
 ## Smaller changes
 
-From a profile of `vireo-compare`. None is measured by itself.
+From a profile of `vireo-compare`. None is measured by itself. Together with the limit of 64 inputs and the cipher suite, they raised it from 35,700, 35,100 and
+35,800 messages/s (73495560) to 53,200, 51,900 and 50,500 (dc592542), in separate runs that also differ by changes to the store, the core and the link frames. ae6e30d has about 42,000.
 
 - Two histograms, the rule counters, the table of peers and a link's permits were written by all loops for each message. They are now sharded, or updated once for each batch.
 - An entry is encoded straight into the session's queue, and a single TLS record is written with `send`.
