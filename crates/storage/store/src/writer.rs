@@ -10,7 +10,7 @@ use vireo_state::{Keyspace, ReadError, ScanLimit, State};
 use crate::batch::{Operation, OperationKind, UncommittedWrites};
 use crate::commit::Commit;
 use crate::database::{Scan, StoredCommit};
-use crate::memtable::{AppliedCommit, Memtable, WriteId};
+use crate::memtable::{AppliedCommit, MAX_LOCKED_WRITES, Memtable, WriteId};
 use crate::{CommitError, CommitQueue, Reader, Ticket, Urgency};
 
 /// Reads and writes a set of keys that no other writer uses.
@@ -83,6 +83,7 @@ impl Writer {
         &mut self,
         callback: impl FnOnce(Result<(), CommitError>) + Send + 'static,
     ) -> Commit {
+        self.store_writes();
         self.commit_count += 1;
         let (number, resolved_count) = (self.commit_count, self.resolved_count.clone());
         let callback = Box::new(move |result: Result<(), CommitError>| {
@@ -116,25 +117,49 @@ impl Writer {
     }
 
     /// Returns whether `get` reads no file for `key`.
-    pub(crate) fn is_in_memory(&self, keyspace: Keyspace, key: &[u8]) -> bool {
+    pub(crate) fn is_in_memory(&mut self, keyspace: Keyspace, key: &[u8]) -> bool {
+        self.store_writes_of(key);
         let layers = self.reader().layers.load();
         layers.memtable.lock_row(keyspace, key).get_value(Some(&self.applied_commit)).is_ok()
     }
 
     #[inline]
     fn write_row(&mut self, kind: OperationKind, keyspace: Keyspace, key: &[u8], value: &[u8]) {
-        let write_index = self.uncommitted.add_write(&Operation { kind, keyspace, key, value });
-        let (writer, commit_number) = (self.applied_commit.clone(), self.commit_count + 1);
-        let layers = self.queue.0.reader.layers.load();
-        let mut row = self.queue.0.pending_writes.lock_row(&layers.memtable, keyspace, key);
-        let id = WriteId { writer, commit_number, write_index };
-        if let Some(index) = row.add_pending_write(kind, value, id) {
-            self.uncommitted.mark_replaced(index, write_index);
+        let operation = Operation { kind, keyspace, key, value };
+        if self.uncommitted.add_write(&operation) == MAX_LOCKED_WRITES {
+            self.store_writes();
         }
-        self.unreported_bytes += row.take_unreported_bytes();
     }
 
-    fn scan_rows(&self, scan: Scan<'_>) -> Result<Vec<(Bytes, Bytes)>, ReadError> {
+    /// Makes the memtable have every write of `key`.
+    #[inline]
+    fn store_writes_of(&mut self, key: &[u8]) {
+        if self.uncommitted.may_have_unstored(key) {
+            self.store_writes();
+        }
+    }
+
+    /// Makes the memtable have every write.
+    fn store_writes(&mut self) {
+        self.uncommitted.store_writes(|operations, first_index, replacements| {
+            let (layers, pending) =
+                (self.queue.0.reader.layers.load(), &self.queue.0.pending_writes);
+            let writes =
+                pending.lock_memtable(&layers.memtable, |rows| rows.lock_writes(operations));
+            let create_id = |index| WriteId {
+                writer: self.applied_commit.clone(),
+                commit_number: self.commit_count + 1,
+                write_index: first_index + index as u32,
+            };
+            self.unreported_bytes +=
+                writes.add_pending_writes(create_id, |replaced_index, index| {
+                    replacements.push((replaced_index, first_index + index as u32));
+                });
+        });
+    }
+
+    fn scan_rows(&mut self, scan: Scan<'_>) -> Result<Vec<(Bytes, Bytes)>, ReadError> {
+        self.store_writes();
         let (layers, observer) = (self.reader().layers.load(), Some(&self.applied_commit));
         let rows = layers.scan_rows(scan, observer, &[]);
         let Some(detached_rows) = self.get_detached_rows() else { return rows };
@@ -151,6 +176,7 @@ impl Writer {
 
 impl State for Writer {
     fn get(&mut self, keyspace: Keyspace, key: &[u8]) -> Result<Option<Bytes>, ReadError> {
+        self.store_writes_of(key);
         let observer = Some(&self.applied_commit);
         let result = self.reader().layers.load().get_value(keyspace, key, observer);
         if let Some(detached_rows) = self.get_detached_rows()
@@ -220,7 +246,11 @@ impl State for Writer {
     fn roll_back(&mut self) {
         self.uncommitted.roll_back(|keyspace, key| {
             let layers = self.queue.0.reader.layers.load();
-            let mut row = self.queue.0.pending_writes.lock_row(&layers.memtable, keyspace, key);
+            let mut row = self
+                .queue
+                .0
+                .pending_writes
+                .lock_memtable(&layers.memtable, |rows| rows.lock_row(keyspace, key));
             row.revert_write();
             self.unreported_bytes += row.take_unreported_bytes();
         });

@@ -1,7 +1,11 @@
 //! A writer's writes since its last commit, which become that commit's batch.
+//!
+//! The latest ones are *unstored*: they enter the memtable together, before anything reads them.
 
+use std::hash::BuildHasher;
 use std::ops::Range;
 
+use hashbrown::DefaultHashBuilder;
 use vireo_state::Keyspace;
 use vireo_state::key_layout::is_flow_key;
 
@@ -19,6 +23,11 @@ pub(crate) struct UncommittedWrites {
     writes: Vec<Write>,
     /// The length of `writes` at the savepoint.
     savepoint_count: usize,
+    /// The number of leading `writes` that are in the memtable.
+    stored_count: usize,
+    /// Has the bit of the key of each unstored write.
+    unstored_keys: [u64; 32],
+    hasher: DefaultHashBuilder,
 }
 
 /// The ranges refer to `encoded`, where `value` ends the operation.
@@ -36,9 +45,11 @@ struct Write {
 }
 
 impl UncommittedWrites {
-    /// Adds `operation`, and returns its index.
+    /// Adds `operation`, and returns the number of unstored writes.
     #[inline]
-    pub fn add_write(&mut self, operation: &Operation<'_>) -> u32 {
+    pub fn add_write(&mut self, operation: &Operation<'_>) -> usize {
+        let (word_index, bit) = self.locate_key(operation.key);
+        self.unstored_keys[word_index] |= bit;
         let index = self.writes.len();
         let key_offset = operation.append_to(&mut self.encoded);
         self.writes.push(Write {
@@ -50,13 +61,35 @@ impl UncommittedWrites {
             is_replaced: false,
             replaced_index: None,
         });
-        u32::try_from(index).expect("a commit is bounded")
+        self.writes.len() - self.stored_count
     }
 
-    /// Records that write `index` has the key of the earlier write `replaced_index`.
-    pub fn mark_replaced(&mut self, replaced_index: u32, index: u32) {
-        self.writes[replaced_index as usize].is_replaced = true;
-        self.writes[index as usize].replaced_index = Some(replaced_index);
+    /// Returns false if no unstored write has `key`.
+    #[inline]
+    pub fn may_have_unstored(&self, key: &[u8]) -> bool {
+        let (word_index, bit) = self.locate_key(key);
+        self.unstored_keys[word_index] & bit != 0
+    }
+
+    /// Passes the unstored writes to `store`, if there are any, with the index of the first. It adds
+    /// a pair of indexes for each write that replaces an earlier one: the earlier and the later.
+    pub fn store_writes(
+        &mut self,
+        store: impl FnOnce(&[Operation<'_>], u32, &mut Vec<(u32, u32)>),
+    ) {
+        let first_index = std::mem::replace(&mut self.stored_count, self.writes.len());
+        if first_index == self.writes.len() {
+            return;
+        }
+        let operations = self.writes[first_index..].iter().map(|write| self.get_operation(write));
+        let mut replacements = Vec::new();
+        let first_index = u32::try_from(first_index).expect("a commit is bounded");
+        store(&Vec::from_iter(operations), first_index, &mut replacements);
+        for (replaced_index, index) in replacements {
+            self.writes[replaced_index as usize].is_replaced = true;
+            self.writes[index as usize].replaced_index = Some(replaced_index);
+        }
+        self.unstored_keys.fill(0);
     }
 
     /// Returns the length of the plain encoding.
@@ -64,20 +97,19 @@ impl UncommittedWrites {
         self.encoded.len()
     }
 
-    /// Returns the compact encoding, and removes the writes.
+    /// Returns the compact encoding, and removes the writes, which must all be stored.
     pub fn take_batch(&mut self) -> Vec<u8> {
         let mut batch = Vec::with_capacity(self.encoded.len());
         let mut operations = Vec::new();
         for input_writes in self.writes.chunk_by(|_, next| !next.starts_input) {
             operations.clear();
             operations.extend(input_writes.iter().filter_map(|write| {
-                let (key, value) =
-                    (&self.encoded[write.key.clone()], &self.encoded[write.value.clone()]);
+                let operation = self.get_operation(write);
                 // Omitting a row that several senders change would show that they wrote to one account.
-                let is_omitted =
-                    write.is_replaced && write.kind == OperationKind::Put && is_flow_key(key);
-                let Write { kind, keyspace, .. } = *write;
-                (!is_omitted).then_some(Operation { kind, keyspace, key, value })
+                let is_omitted = write.is_replaced
+                    && write.kind == OperationKind::Put
+                    && is_flow_key(operation.key);
+                (!is_omitted).then_some(operation)
             }));
             append_compact(&mut batch, &operations);
         }
@@ -85,7 +117,7 @@ impl UncommittedWrites {
         self.encoded.shrink_to(MAX_RETAINED_BYTES);
         self.writes.clear();
         self.writes.shrink_to(MAX_RETAINED_WRITES);
-        self.savepoint_count = 0;
+        (self.savepoint_count, self.stored_count) = (0, 0);
         batch
     }
 
@@ -98,16 +130,31 @@ impl UncommittedWrites {
         self.savepoint_count = 0;
     }
 
-    /// Removes the writes since the savepoint, and passes their keys to `visit`, newest first.
+    /// Removes the writes since the savepoint, and passes the stored ones to `visit`, newest first.
     pub fn roll_back(&mut self, mut visit: impl FnMut(Keyspace, &[u8])) {
         while self.writes.len() > self.savepoint_count
             && let Some(write) = self.writes.pop()
         {
-            visit(write.keyspace, &self.encoded[write.key]);
+            if self.stored_count > self.writes.len() {
+                self.stored_count = self.writes.len();
+                visit(write.keyspace, &self.encoded[write.key]);
+            }
             if let Some(index) = write.replaced_index {
                 self.writes[index as usize].is_replaced = false;
             }
         }
         self.encoded.truncate(self.writes.last().map_or(0, |write| write.value.end));
+    }
+
+    fn get_operation(&self, write: &Write) -> Operation<'_> {
+        let (key, value) = (&self.encoded[write.key.clone()], &self.encoded[write.value.clone()]);
+        Operation { kind: write.kind, keyspace: write.keyspace, key, value }
+    }
+
+    /// Returns the word index and the bit of `key` in `unstored_keys`.
+    #[inline]
+    fn locate_key(&self, key: &[u8]) -> (usize, u64) {
+        let hash = self.hasher.hash_one(key);
+        (hash as usize / 64 % self.unstored_keys.len(), 1 << (hash % 64))
     }
 }

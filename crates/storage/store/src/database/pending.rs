@@ -6,11 +6,10 @@ use std::sync::{Arc, OnceLock};
 
 use bytes::Bytes;
 use parking_lot::Mutex;
-use vireo_state::Keyspace;
 
 use super::shared::Progress;
 use super::{Database, Shared};
-use crate::memtable::{AppliedCommit, LockedRow, Memtable};
+use crate::memtable::{AppliedCommit, Memtable};
 
 /// The pending writes of one commit queue.
 ///
@@ -60,20 +59,19 @@ impl PendingWrites {
         self.is_detached.load(Ordering::Acquire).then(|| self.detached_rows.wait())
     }
 
-    /// Locks `key` in the memtable that has the pending writes, of which `shared` is the first.
+    /// Calls `lock` for the memtable that has the pending writes, which at first is `shared`.
     #[inline]
-    pub fn lock_row<'a>(
+    pub fn lock_memtable<'a, Guard>(
         &'a self,
         shared: &'a Memtable,
-        keyspace: Keyspace,
-        key: &'a [u8],
-    ) -> LockedRow<'a> {
-        let row = shared.lock_row(keyspace, key);
+        lock: impl Fn(&'a Memtable) -> Guard,
+    ) -> Guard {
+        let guard = lock(shared);
         if !self.is_detached.load(Ordering::Acquire) {
-            return row;
+            return guard;
         }
-        drop(row);
-        self.detached_rows.wait().lock_row(keyspace, key)
+        drop(guard);
+        lock(self.detached_rows.wait())
     }
 }
 

@@ -28,6 +28,12 @@ pub(super) struct RemovedWrite {
 }
 
 impl ActiveRows {
+    /// See [`RowTable::prefetch_row`].
+    #[inline]
+    pub fn prefetch_row(&self, keyspace: Keyspace, key_hash: u32) -> u8 {
+        self.tables[keyspace as usize].prefetch_row(key_hash)
+    }
+
     /// Returns the `write_index` of the previous write of the key, if that belongs to the same commit.
     #[inline]
     pub fn add_pending_write(

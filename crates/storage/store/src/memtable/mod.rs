@@ -9,6 +9,7 @@
 mod active;
 mod frozen;
 mod key_order;
+mod locked_writes;
 mod row_cache;
 mod row_table;
 mod undo_log;
@@ -22,12 +23,13 @@ use frozen::FrozenRows;
 use hashbrown::DefaultHashBuilder;
 use itertools::Itertools;
 use key_order::ShardRange;
+pub(crate) use locked_writes::MAX_LOCKED_WRITES;
 use parking_lot::{MappedMutexGuard, Mutex, MutexGuard};
 use row_cache::{RowCache, RowCacheBudget};
 pub(crate) use undo_log::{AppliedCommit, Observer, WriteId};
 use vireo_state::{Keyspace, ScanLimit};
 
-use crate::batch::{Operation, OperationKind, take_operation};
+use crate::batch::{OperationKind, take_operation};
 use crate::rows::{Change, merge_changes};
 
 /// One shard for each value of a key's first byte, so that shard order is key order.
@@ -83,7 +85,7 @@ impl Memtable {
 
     #[inline]
     pub fn lock_row<'a>(&'a self, keyspace: Keyspace, key: &'a [u8]) -> LockedRow<'a> {
-        let key_hash = self.hasher.hash_one(key);
+        let key_hash = self.compute_hash(key);
         LockedRow { shard: self.lock_shard(get_shard_index(key)), keyspace, key, key_hash }
     }
 
@@ -93,14 +95,17 @@ impl Memtable {
     /// `trusts_inserts` must be false if the older layers may already contain the batch.
     pub fn apply_batch(&self, mut batch: &[u8], trusts_inserts: bool) -> isize {
         let mut byte_count = 0;
+        let mut operations = Vec::with_capacity(MAX_LOCKED_WRITES);
         while !batch.is_empty() {
             let mut operation = take_operation(&mut batch).expect("the batch has been expanded");
             if operation.kind == OperationKind::Insert && !trusts_inserts {
                 operation.kind = OperationKind::Put;
             }
-            let mut row = self.lock_row(operation.keyspace, operation.key);
-            row.shard.active.add_durable_write(&operation, row.key_hash as u32);
-            byte_count += row.take_unreported_bytes();
+            operations.push(operation);
+            if operations.len() == MAX_LOCKED_WRITES || batch.is_empty() {
+                byte_count += self.lock_writes(&operations).add_durable_writes();
+                operations.clear();
+            }
         }
         byte_count
     }
@@ -158,7 +163,7 @@ impl Memtable {
     pub fn release_frozen_rows(&self, frozen: FrozenMemtable) {
         for (index, rows) in frozen.0 {
             let changes = rows.iterate_changes(Keyspace::Records, ShardRange::default());
-            let changes = changes.map(|(key, value)| (key, self.hasher.hash_one(key), value));
+            let changes = changes.map(|(key, value)| (key, self.compute_hash(key), value));
             for chunk in &changes.chunks(CACHE_UPDATE_ROWS) {
                 let (chunk, mut shard) = (Vec::from_iter(chunk), self.lock_shard(index));
                 for (key, key_hash, value) in chunk {
@@ -183,6 +188,11 @@ impl Memtable {
             }
         }
         removed
+    }
+
+    #[inline]
+    fn compute_hash(&self, key: &[u8]) -> u64 {
+        self.hasher.hash_one(key)
     }
 
     #[inline]
@@ -219,18 +229,6 @@ impl LockedRow<'_> {
         if miss.freeze_count == self.shard.freeze_count {
             self.shard.cache.insert_row(self.key, self.key_hash, value);
         }
-    }
-
-    /// Returns the `write_index` of the previous write of the key, if that belongs to the same commit.
-    #[inline]
-    pub fn add_pending_write(
-        &mut self,
-        kind: OperationKind,
-        value: &[u8],
-        id: WriteId,
-    ) -> Option<u32> {
-        let operation = Operation { kind, keyspace: self.keyspace, key: self.key, value };
-        self.shard.active.add_pending_write(&operation, self.key_hash as u32, id)
     }
 
     /// Reverts the last write, which must be pending.

@@ -83,6 +83,14 @@ impl RowTable {
         self.rows.find(widen_hash(key_hash), has_key).map(|&(_, row)| row)
     }
 
+    /// Loads what [`Self::find_row`] reads into the CPU's cache. The result has no meaning.
+    #[inline]
+    pub fn prefetch_row(&self, key_hash: u32) -> u8 {
+        let entry = self.rows.find(widen_hash(key_hash), |entry| entry.0 == key_hash);
+        let read_byte = |offset: u32| self.bytes.get(offset as usize).copied().unwrap_or(0);
+        entry.map_or(0, |&(_, RowId(offset))| read_byte(offset) ^ read_byte(offset + 64))
+    }
+
     /// Adds an unchanged row for an absent `key`, and its memory to `byte_count`.
     #[inline]
     pub fn add_row(
