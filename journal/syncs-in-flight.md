@@ -35,6 +35,11 @@ average 120). A disk that serves one write at a time makes each of four take fou
 
 Each overlapped write has its own thread and its own open file: the kernel reports a failed writeback once to each open file, so a shared one could confirm a lost write.
 
+## Checks
+
+`small/slow_disks.toml` cuts the power of relays and mirrors, fills a disk and erases one while syncs overlap. A unit test loses each subset of four records in flight. The unit tests failed for
+each of five mutants: no truncation, a lag that is ignored, one that is too high, writes that finish out of order, and a mirror's answer that does not wait.
+
 ## One buffer
 
 A group's payload was copied to append the mirror's head row, decoded again, and framed in a new allocation. The log now frames the payload and the head row directly, in a reused buffer. In
