@@ -78,7 +78,7 @@ impl Traffic {
         writer.insert(MessageKeys, &message.key_record, self.generate_value(14));
         writer.insert(Queues, &message.outbox, self.generate_value(ENVELOPE_BYTES));
         writer.insert(Queues, &message.queue, self.generate_value(32));
-        self.update_sender(writer, &message)?;
+        self.update_sender(writer, &message);
         self.unresolved.push_back(message);
         Ok(())
     }
@@ -88,21 +88,22 @@ impl Traffic {
         writer.put(MessageKeys, &message.key_record, self.generate_value(14));
         writer.delete(Queues, &message.outbox);
         writer.delete(Queues, &message.queue);
-        self.update_sender(writer, message)
+        self.update_sender(writer, message);
+        Ok(())
     }
 
-    fn update_sender(&mut self, writer: &mut Writer, message: &SentMessage) -> Result<()> {
+    /// The core caches these rows, and so writes them without a read.
+    fn update_sender(&mut self, writer: &mut Writer, message: &SentMessage) {
         for key in [&[message.header[0], 0][..], &message.header, &message.flow] {
-            self.increment_record(writer, key)?;
+            self.write_record(writer, key, 0);
         }
         writer.set_savepoint();
-        Ok(())
     }
 
     fn deliver_message(&mut self, writer: &mut Writer) -> Result<()> {
         let (account, contact) = self.load_account(writer)?;
         self.increment_record(writer, &[&account[..], &[9], &contact].concat())?;
-        self.increment_record(writer, &[&account[..], &[0]].concat())?;
+        self.write_record(writer, &[&account[..], &[0]].concat(), 0);
         let position = self.increment_record(writer, &[&account[..], &[4]].concat())?;
         let build_key = |position: u64| [&account[..], &[11], &position.to_be_bytes()].concat();
         writer.insert(Timelines, &build_key(position), self.generate_value(ENVELOPE_BYTES));
@@ -134,9 +135,13 @@ impl Traffic {
     /// Rewrites a 48-byte record that starts with a counter, and returns the new count.
     fn increment_record(&mut self, writer: &mut Writer, key: &[u8]) -> Result<u64> {
         let count = writer.get(Records, key)?.map_or(0, |mut value| value.get_u64()) + 1;
+        self.write_record(writer, key, count);
+        Ok(count)
+    }
+
+    fn write_record(&mut self, writer: &mut Writer, key: &[u8], count: u64) {
         let fields = [count, self.message_count, self.random.random(), 0, 0, 0];
         writer.put(Records, key, fields.map(u64::to_be_bytes).concat().into());
-        Ok(count)
     }
 
     fn generate_value(&mut self, length: usize) -> Bytes {
