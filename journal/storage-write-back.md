@@ -37,6 +37,15 @@ workload, so the two shares do not isolate the gain.
 
 A memtable now holds about half of its log's bytes, so the log may grow to twice its size before a checkpoint.
 
+## Batches
+
+Once the core cached its objects, it wrote most rows without reading them, and each write waited for its own misses: 3 of the 7% of a relay that writes took in `vireo-compare`.
+A writer now collects up to 64 writes, locks their shards, loads all of their rows, and only then stores them. A read of a collected key, a scan or a commit stores them earlier.
+Followers and the replay use the same path.
+
+`message_path --rate 15000 --writer-count 2 --memory-mib 128 --account-count 50000 --duration-s 8`, three simultaneous pairs at a load average of 100: 43.7, 43.1 and 39.3 CPU-µs for each exchange
+before, and 41.2, 41.3 and 36.5 after. It was not measured in a relay.
+
 ## Measurements
 
 | Build | Quiet 32-core machine, `comparison/busy.toml`: messages for each CPU-second, three alternating runs |
