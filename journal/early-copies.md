@@ -25,8 +25,15 @@ delivery, so a copy is *unconfirmed* until an outcome or a status follows. A dev
   claim a prekey for each attempt while the recipient's home is down.
 - Confirming each save at once would add a fourth envelope to the three of a message. The outcome confirms it, and a review sends a status only for those that stay pending.
 
-The cost for accounts with several devices has not been measured. By construction, a device's first message in a minute waits one more round trip for its own devices' keys, and a bulk send
-is limited to about 570 short messages for each round trip.
+**Cost.** The command line of an account with two devices, in seconds: debug builds, alternately, on loopback of a busy machine. The newer build also has other changes.
+
+| | ae6e30d | With early copies |
+|---|---|---|
+| 10 commands that send one message | 0.55, 0.54, 0.74 | 0.66, 0.66, 0.78 |
+| 5,000 messages of 200 B | 1.03, 0.72, 0.82 | 0.79, 1.02, 0.98 |
+| 100 messages of 100 kB | 1.15, 0.83, 1.03 | 1.14, 0.96, 1.61 |
+
+A long round trip has not been measured. There, a device's first message in a minute waits one more for its own devices' keys, and a bulk send is limited to about 570 short messages in each.
 
 **Discarded copies.** With bounded space and a device that never reads, the home must either stop the sender or drop copies. Stopping it was rejected before,
 because a notifier with an idle second device would block. The sending device keeps the messages anyway, so the reader now requests the discarded range from it, 4 MiB at a time,
