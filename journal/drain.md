@@ -97,6 +97,8 @@ would cover neither, and a mean duration would grow with the drain's own load. L
 Each step queried every account in progress, which would have been 75,000 queries a second. An account is now first queried after three
 quarters of the fastest move. In the scheduler's test, moves of 1.2 s to six relays reach the default rate with under four queries each.
 
+On real processes the rate is not shown. In one run of `distant_drain.toml`, with 28% CPU steal, the drain phase timed out.
+
 The price: up to 4,096 accounts of a partition, instead of 256, can be fenced when the directory fails.
 
 A run that destroyed the relay with most accounts left reported 846 violations of invariant 6, at relays that the policies allowed. The audit gives a

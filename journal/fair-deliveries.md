@@ -18,6 +18,7 @@ The queues sort inputs by account only when they exceed a batch. That removes tw
 
 `limits/broadcast.toml`, one run at a load average of 100: bystanders' p99 was 124 ms with uncached routes and 69 ms with cached ones, against
 3.3 s and 274 ms. The driver's own lag had a p99 of 313 ms. One run of `limits/hot_recipient.toml` at a load average of 200 had a lag of 1.7 s, and shows nothing.
+A second, with 28% CPU steal, failed too: 1.4 and 1.5 s at 20,000 and 30,000 messages/s, and 175 ms in the control interval.
 
 ## Deliveries behind a refusal
 
