@@ -97,7 +97,9 @@ would cover neither, and a mean duration would grow with the drain's own load. L
 Each step queried every account in progress, which would have been 75,000 queries a second. An account is now first queried after three
 quarters of the fastest move. In the scheduler's test, moves of 1.2 s to six relays reach the default rate with under four queries each.
 
-On real processes the rate is not shown. In one run of `distant_drain.toml`, with 28% CPU steal, the drain phase timed out.
+In one run of `distant_drain.toml`, with 28% CPU steal, the drain phase timed out. A second, on a quieter machine, was stopped after 21 s of the drain.
+The first accounts left after 5 s, and 3,500 by 9 s. The next 10 s moved 21,300, which is the default rate, and the last 2 s only 1,500. So the
+start is slow, and the workload's 30 s may not suffice. Its criteria have not been evaluated.
 
 The price: up to 4,096 accounts of a partition, instead of 256, can be fenced when the directory fails.
 
