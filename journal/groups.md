@@ -121,3 +121,5 @@ A device of ae6e30d finds no key, requests the message with the token, and shows
 **Not provided.** A sender can give different members different content. After a theft, a chain heals only at its rotation. Each rotation costs about
 436 KB for 1,000 devices, for each sender that writes again; a short-lived sender also pays that after an addition. Advancing the chain by the clock
 would avoid the latter, but `vodozemac` cannot advance an outbound session. Relays see who gets the same body.
+
+The membership rules and their model are in commit `37fda748`. They are not in the tree until the rest of groups is built.

@@ -37,7 +37,6 @@ mod draft;
 mod entry;
 mod error;
 mod former_homes;
-mod groups;
 mod inbox;
 mod key_fetch;
 mod maintenance;
