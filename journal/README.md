@@ -21,9 +21,11 @@ time; [docs/](../docs/) describes the current one.
 ## Mirrors and takeover
 
 - [Mirrors: checkpoints and restore](mirror-checkpoints.md)
+- [Mirror copy format 3: restore on demand](mirror-copy-format-3.md)
 - [Mirrors under load](mirror-load-tests.md)
 - [Partial parts instead of body files](mirror-partial-parts.md)
 - [Mirrors: what a start may replace](mirror-start.md)
+- [Mirrors stay put](mirror-switches.md)
 - [Mirrors: slow mirrors, catch-up and pacing](mirror-transfers.md)
 - [What a mirror and an exporter trust](mirror-trust.md)
 - [A mirror's writes, memory and quota](mirror-writes.md)
@@ -45,40 +47,43 @@ time; [docs/](../docs/) describes the current one.
 - [The median relay's memory](storage-memory.md)
 - [Converting rows in a replicated store](storage-migrations.md)
 - [Blob garbage collection with bounded descriptors](storage-open-files.md)
+- [Pacing background work](storage-pacing.md)
 - [Compact records](storage-records.md)
 - [Storage speed, change by change](storage-speed.md)
+- [A write-back store](storage-write-back.md)
 
 ## Directory and leases
 
+- [Limiting one directory operator](directory-administration.md)
+- [The directory's clocks](directory-clocks.md)
+- [Deciding while the directory may lack decisions](directory-continuity.md)
+- [The directory leader's cost](directory-leader-cost.md)
 - [Directory repair](directory-repair.md)
 - [The directory](directory.md)
-- [The directory's clocks](directory-clocks.md)
-- [The directory leader's cost](directory-leader-cost.md)
-- [Limiting one directory operator](directory-administration.md)
-- [Deciding while the directory may lack decisions](directory-continuity.md)
-- [Reboots during a directory outage](reboots-without-the-directory.md)
 - [Leases, claims and rollback detection](leases-and-receipts.md)
 - [A device that asked only followers](outdated-descriptors.md)
+- [Reboots during a directory outage](reboots-without-the-directory.md)
 
 ## Client library
 
 - [Account state across devices and recoveries](account-state.md)
-- [Client: retries, profile and speed](client.md)
 - [The client's layers](client-layers.md)
+- [Client: retries, profile and speed](client.md)
 - [Order, statuses and copies of sent messages](conversations.md)
-- [Edits, deletions and disappearing messages](edits-and-deletions.md)
 - [Encryption: stale device lists, long gaps and first contact](encryption.md)
-- [Ephemeral messages](ephemeral-messages.md)
 - [Groups: membership and keys](groups.md)
 - [The speed of the library, the CLI and the Python package](library-speed.md)
 - [Read receipts, and what a restored profile may fetch](read-receipts.md)
 - [Repairing sessions](session-repair.md)
+- [One record of an account's settings: a design, not built](settings-record.md)
 
 ## Protocol and moves
 
 - [The drain](drain.md)
 - [Refusing a former home](former-homes.md)
 - [Imports from a faulty home](import-checks.md)
+- [Bytes on a peer link](link-bytes.md)
+- [MAC tags in place of signature checks](mac-tags.md)
 - [Where the protocol departs from the starting design](protocol.md)
 - [A recovery from a silent home moves the account](recovery-from-a-silent-home.md)
 - [Signature checks](signature-checks.md)
@@ -92,16 +97,27 @@ time; [docs/](../docs/) describes the current one.
 - [Damage in the core](damage.md)
 - [Fewer row reads for each message](decoded-accounts.md)
 - [Device connections](device-connections.md)
+- [Saving a message and its copy, both or neither](early-copies.md)
+- [Edits, deletions and disappearing messages](edits-and-deletions.md)
+- [Ephemeral messages](ephemeral-messages.md)
+- [An event loop for each partition](event-loop.md)
+- [Accounts take turns in deliveries](fair-deliveries.md)
+- [A congested link](link-congestion.md)
+- [Even waits in a burst](overload-admission.md)
 - [The tail under overload](overload-tail.md)
+- [CI as a graph of steps](parallel-ci.md)
 - [Timeouts that follow progress](progress-timeouts.md)
 - [One thread for a quiet relay](quiet-relays.md)
 - [Reconnect storms](reconnect-storms.md)
 - [Windows, overload and memory in the relay's runtime](relay-runtime.md)
 - [Repeatable handlers](repeatable-handlers.md)
 - [Restart storm](restart-storm.md)
+- [Retries in long outages](retries-in-long-outages.md)
 - [Notifications share a write](session-notifications.md)
 - [Device connections on slow links](slow-device-links.md)
 - [A flow's stored destination](stored-destinations.md)
+- [Several syncs in flight](syncs-in-flight.md)
+- [Trimming without bodies, and the pace of timers](trimming.md)
 
 ## Bugs
 

@@ -10,4 +10,4 @@
 
 **Cost.** That start can wait for a node that it does not need, until `declare-lost`.
 
-**Test.** `operator-late-directory-node-loses-unlisted-segments`.
+**Test.** `directory-late-directory-node-loses-unlisted-segments`.

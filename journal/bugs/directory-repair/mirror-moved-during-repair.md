@@ -10,4 +10,4 @@
 
 **Cost.** Two more requests in that report. Without renewals the directory may not know of a running process, so a second copy can replace the addresses until the first renewal after the repair.
 
-**Test.** `operator-mirror-moved-during-repair-is-not-published`.
+**Test.** `directory-mirror-moved-during-repair-is-not-published`.

@@ -8,6 +8,6 @@
 
 **Failed attempt.** With a 503 during that check, the script passed. But a federation that was started in the usual order, relays after the directory is ready, never started: each side waited for the other.
 
-**Test.** `operator-directory-ready-while-awaiting-relays`, expected to fail.
+**Test.** `directory-ready-while-awaiting-relays`, expected to fail.
 
 Status: tried and not fixed

@@ -14,4 +14,4 @@ A complete takeover stays complete if its exporter is revoked, decommissioned or
 
 ## Tests
 
-`repair_leaves_a_takeover_complete_only_if_its_exporter_has_left`. Script: `core-repair-reopens-complete-takeover`.
+`repair_leaves_a_takeover_complete_only_if_its_exporter_has_left`. Script: `directory-repair-reopens-complete-takeover`.

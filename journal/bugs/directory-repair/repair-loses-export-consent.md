@@ -15,4 +15,4 @@ Both are in the snapshot's extension, and the simulator no longer repeats the co
 
 ## Tests
 
-`repair_restores_the_newest_descriptor_consents_and_policy_export`. Scripts: `consensus-repair-loses-export-consent` and `operator-repair-loses-export-consent`.
+`repair_restores_the_newest_descriptor_consents_and_policy_export`. Scripts: `directory-repair-loses-export-consent` and `directory-repair-loses-consent-of-stopped-relay`.

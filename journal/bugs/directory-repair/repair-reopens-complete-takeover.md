@@ -12,6 +12,6 @@
 
 **Still open.** Without a copy, the takeover stays in `sealing`, so a second repair lists the relay as missing, and after a skip the others wait until it is declared lost. No snapshot records that it was complete.
 
-**Tests.** `operator-repair-reopens-takeover-without-copy`, and the simulator's condition `ExemptCompleteTakeovers`. `second_repair_does_not_wait_for_a_complete_takeover_without_a_copy` is expected to fail.
+**Tests.** `directory-repair-reopens-takeover-without-copy`, and the simulator's condition `ExemptCompleteTakeovers`. `second_repair_does_not_wait_for_a_complete_takeover_without_a_copy` is expected to fail.
 
 Status: not reached

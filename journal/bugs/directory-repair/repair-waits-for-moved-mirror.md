@@ -16,4 +16,4 @@ that restarts during the repair. The extension is a row of its own and follows t
 ## Tests
 
 `repair_restores_the_newest_descriptor_consents_and_policy_export` and `snapshot_without_an_extension_is_merged`. The simulator has no descriptors, and checks the
-extension by its consents (`ReportExtensions`). Script: `operator-repair-waits-for-moved-mirror`.
+extension by its consents (`ReportExtensions`). Script: `directory-repair-waits-for-moved-mirror`.

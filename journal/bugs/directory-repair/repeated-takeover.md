@@ -25,5 +25,5 @@ If the destination is declared lost, the older copy is the only one, and is expo
 ## Tests
 
 `restored_state::repeated_export_waits_for_the_skipped_destination`. The simulator has a second walk for each repair seed, with a stopped destination,
-and finds a violation without `HoldExports`. Scripts: `consensus-repair-exports-account-twice`, `operator-repair-repeats-takeover` and
-`leads-directory-repair-discards-revoked-home`, also with `--stopped`.
+and finds a violation without `HoldExports`. Scripts: `directory-repair-exports-account-twice`, `directory-repair-repeats-takeover` and
+`directory-repair-discards-revoked-home`, also with `--stopped`.

@@ -17,4 +17,4 @@ Cost: each repair lists a revoked relay until it is decommissioned or taken over
 ## Tests
 
 `restored_state::revoked_relay_reports_its_routes_without_its_mirror` and a unit test. The simulator's walk with a stopped destination revokes it in half
-of the seeds, and requires that the repair lists it. It finds a violation without `WaitForRevoked`. Script: `consensus-repair-ignores-revoked-relay`.
+of the seeds, and requires that the repair lists it. It finds a violation without `WaitForRevoked`. Script: `directory-repair-ignores-revoked-relay`.

@@ -1,6 +1,6 @@
 # A returning relay ignored the record of a skipped exporter
 
-**Found by** a tester of an earlier fix (a model), with `operator-return-ignores-skipped-exporter`.
+**Found by** a tester of an earlier fix (a model), with `directory-return-ignores-skipped-exporter`.
 
 **Symptom.** A repair skipped a takeover's exporter and destination. The exporter reported late, the destination was declared lost, and the former home served its older copy without a report.
 

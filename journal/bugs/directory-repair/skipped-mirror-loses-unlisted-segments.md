@@ -10,4 +10,4 @@
 
 **Cost.** That start can wait for a mirror that it does not need, until `declare-lost`.
 
-**Test.** `operator-skipped-mirror-loses-unlisted-segments`.
+**Test.** `directory-skipped-mirror-loses-unlisted-segments`.

@@ -21,4 +21,4 @@ Still open: a profile or export of an earlier release lacks the route, until the
 ## Tests
 
 `restored_state::account_of_a_decommissioned_relay_recovers_from_its_profile_or_key`, and a unit test of the condition. The simulator finds a
-violation without it (`KeepServedRoutes`). Scripts: `consensus-repair-forgets-account-of-decommissioned-relay` and `operator-directory-restore-strands-account`.
+violation without it (`KeepServedRoutes`). Scripts: `directory-repair-forgets-account-of-decommissioned-relay` and `directory-restore-strands-account`.

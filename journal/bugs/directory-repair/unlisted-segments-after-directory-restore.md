@@ -18,4 +18,4 @@ An empty or old store now waits for both. An intact store still asks no relay, b
 
 Mirrors that the backup does not name are in [journal/bugs/directory-repair/unlisted-mirror-after-skip.md](unlisted-mirror-after-skip.md).
 
-**Tests.** `directory::restored_state::relay_that_is_restored_with_the_directory_…`, and the unit test of `lost_segments.rs`. Scripts: `operator-restore-with-directory-discards-mirror` and the two `operator-…-loses-unlisted-segments`.
+**Tests.** `directory::restored_state::relay_that_is_restored_with_the_directory_…`, and the unit test of `lost_segments.rs`. Scripts: `directory-restore-with-directory-discards-mirror` and the two `operator-…-loses-unlisted-segments`.

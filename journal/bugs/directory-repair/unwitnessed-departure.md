@@ -1,6 +1,6 @@
 # A former home served its old copy if only skipped relays knew of the departure
 
-**Found by** a tester of an earlier fix (a model), with `operator-unwitnessed-recovery-has-two-homes`.
+**Found by** a tester of an earlier fix (a model), with `directory-unwitnessed-recovery-has-two-homes`.
 
 **Symptom.** An account was recovered while its home was down. After a restore that skipped the new home, the former one reported a message `delivered` that the recipient never read.
 

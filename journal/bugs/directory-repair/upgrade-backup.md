@@ -16,4 +16,4 @@ does not name the new group. The file needs no deletion, so no crash can lose or
 ## Tests
 
 `forced_bootstrap_of_a_store_without_a_group_starts_one_repair`. `restored_state::empty_store_is_refused_and_does_not_replace_the_report_of_the_newest`
-bootstraps an empty directory. The simulator finds a violation without `RepairAfterBootstrap`. Script: `operator-directory-restore-from-upgrade-backup`.
+bootstraps an empty directory. The simulator finds a violation without `RepairAfterBootstrap`. Script: `directory-restore-from-upgrade-backup`.

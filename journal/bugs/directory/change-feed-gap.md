@@ -14,4 +14,4 @@ After a gap the relay reads all descriptors again, and disconnects the peers tha
 
 ## Tests
 
-The script `leads-directory-change-feed-gap-hides-revocation`.
+The script `directory-change-feed-gap-hides-revocation`.

@@ -10,4 +10,4 @@
 
 **Cost.** None is known. An address in `federation.toml` itself still [causes that wait](../directory-repair/past-skip-blocks-new-relay.md).
 
-**Tests.** `operator-current-file-keeps-removed-node` and `recorded_addresses_extend_only_the_file_of_their_federation`.
+**Tests.** `directory-current-file-keeps-removed-node` and `recorded_addresses_extend_only_the_file_of_their_federation`.

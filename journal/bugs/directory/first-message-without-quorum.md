@@ -14,4 +14,4 @@ A key query reads at any node. Lookups that need the leader go to a second bound
 
 ## Tests
 
-`failover::first_messages_need_no_quorum_also_beside_unregistered_recipients`. Scripts: `consensus-first-message-without-directory-quorum` and `core-unregistered-recipient-blocks-lookups`.
+`failover::first_messages_need_no_quorum_also_beside_unregistered_recipients`. Scripts: `directory-first-message-without-directory-quorum` and `relay-unregistered-recipient-blocks-lookups`.

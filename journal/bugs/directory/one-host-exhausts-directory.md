@@ -11,4 +11,4 @@ rejected, because many devices can share one behind a NAT. The total is also at 
 
 **Cost.** At the limit, each new connection scans the prefixes.
 
-**Test.** The script `clients-one-host-exhausts-directory-connections`.
+**Test.** The script `directory-one-host-exhausts-directory-connections`.

@@ -16,6 +16,6 @@ Cost: a private federation whose directory has host names must set `allow_privat
 
 ## Tests
 
-`only_a_private_ip_address_or_localhost_is_private`. Script: `reports-hosts-entry-allows-private-probes`.
+`only_a_private_ip_address_or_localhost_is_private`. Script: `relay-hosts-entry-allows-private-probes`.
 
 A tester (a model) later noticed that `add-node` did not copy the new setting. It does now (`added_node_inherits_allow_private_addresses`).

@@ -1,6 +1,6 @@
 # A relay learned of replaced directory nodes up to 10 s late
 
-**Found by** CI: `operator-connected-device-misses-directory-nodes` failed in 1 of 39 runs.
+**Found by** CI: `library-connected-device-misses-directory-nodes` failed in 1 of 39 runs.
 
 **Symptom.** A device could not follow a takeover, although it was connected while all nodes of the directory were replaced.
 

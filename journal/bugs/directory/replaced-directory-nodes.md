@@ -17,4 +17,4 @@ Still open: a restore on a new machine from a saved federation file that names n
 
 ## Tests
 
-`recorded_addresses_extend_only_the_file_of_their_federation`. Scripts: `consensus-restore-after-directory-replacement` and `operator-restore-after-directory-replacement`.
+`recorded_addresses_extend_only_the_file_of_their_federation`. Scripts: `directory-restore-after-directory-replacement` and `operator-commands-after-directory-replacement`.

@@ -10,4 +10,4 @@
 
 **Cost.** A mirror that has both moved and lost its disk needs `declare-lost`.
 
-**Test.** `operator-restore-ignores-moved-directory-node`.
+**Test.** `directory-restore-ignores-moved-directory-node`.

@@ -2,7 +2,7 @@
 
 ## Symptom
 
-The operator tester (a model) found it. In `guards-stolen-key-admits-successor`, `relay reset` with a copy of the key gave a relay that a revocation of that key did not affect.
+The operator tester (a model) found it. In `directory-stolen-key-admits-successor`, `relay reset` with a copy of the key gave a relay that a revocation of that key did not affect.
 
 ## Cause
 

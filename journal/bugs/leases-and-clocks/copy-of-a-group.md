@@ -20,5 +20,5 @@ lease only if the directory's receipt is of the boot of the *current* Raft term.
 A group's boot id has 37 random bits.
 
 **Tests.** `rollback::forced_bootstrap_of_a_copy_stops_and_the_group_keeps_serving`. The simulator's `leases` runs 500 seeded walks over the production
-rules, and catches the mutants `SharedBoot` and `FollowerIgnoresTerm`. `consensus-copy-of-replicated-relay` passes.
+rules, and catches the mutants `SharedBoot` and `FollowerIgnoresTerm`. `lease-copy-of-replicated-relay` passes.
 In one run, I upgraded a group of 1b487a5 node by node, and moved leadership to each node after each step. All stayed ready, and all 13 messages arrived.

@@ -26,4 +26,4 @@ Still open: a copy whose history lacks the boot of the evidence withdraws none o
 ## Tests
 
 `restored_state::empty_store_is_refused_and_does_not_replace_the_report_of_the_newest`, a unit test of the merge, and the simulator's condition
-`ReportReceipts`. Scripts: `leads-directory-restore-forgets-receipt`, also with `--old-disk`, and `leads-directory-declare-lost-after-directory-restore`.
+`ReportReceipts`. Scripts: `lease-restore-forgets-receipt`, also with `--old-disk`, and `directory-declare-lost-after-directory-restore`.

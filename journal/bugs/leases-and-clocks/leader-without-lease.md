@@ -14,4 +14,4 @@
 that carries it, and so is never chosen.
 
 **Tests.** `leadership_moves_to_the_least_impaired_voter`, and `recovery::stalled_nodes::leader_without_a_lease_is_replaced_by_a_ready_one_during_a_directory_outage`.
-`consensus-leader-without-lease` passes. The transfer is Raft's own, so no safety rule has changed, and no model covers it.
+`lease-leader-without-lease` passes. The transfer is Raft's own, so no safety rule has changed, and no model covers it.

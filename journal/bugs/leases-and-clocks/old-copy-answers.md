@@ -18,7 +18,7 @@ one `pwrite` for each group commit, which I did not measure. A rollback of a com
 
 The tester of this fix (a model) found two gaps. A process read the record only at its start, although it may then wait for the directory while the original commits. And only a
 leader wrote one, which my tests hid by sharing a machine. A start now reads it until its first lease, and followers record what they apply, which lags by up to one
-heartbeat. `core-copy-started-early-serves-on-same-machine` and `core-old-disks-of-group-serve-on-same-machines` show both.
+heartbeat. `lease-copy-started-early-serves-on-same-machine` and `lease-old-disks-of-group-serve-on-same-machines` show both.
 
 **Still open, after a reboot or on another machine.** An old copy answers until a witness connects if only a device, or a peer that reports late, has seen the
 lost commit, or if that is of a term that the directory has not heard of. A copy that lacks nothing can serve beside a paused original.
@@ -37,7 +37,7 @@ I did not rerun the history scenario `both-copies-rolled-back-recent`, whose rel
 
 **Tests.** `rollback::peer_gives_the_directory_the_last_receipt_so_that_an_old_copy_never_serves`,
 `peer_raises_only_the_index_of_the_stored_boot_with_a_valid_signature`, and the simulator's mutant `NoPeerReport`.
-`leads-directory-takeover-from-old-mirror` passes, because the takeover waits.
+`takeover-from-old-mirror` passes, because the takeover waits.
 The second fix has `rollback::old_copy_is_refused_without_a_witness_on_the_machine_of_the_newest_data` and the mutants `NoLocalReceipt` and `NoLeaseBoot`.
 `copy-serves-beside-paused-original` passes because its copy shares the machine. `copy-serves-on-another-machine` shows the open case, and is expected to fail.
 The tests of the other witnesses now remove the record, so that each still depends on its own witness.

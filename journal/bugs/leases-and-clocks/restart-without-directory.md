@@ -15,7 +15,7 @@ boot id, and seals them once the directory answers. A relay resumes its segment,
 | A record could be read any number of times for 5 minutes. | | One process takes it, within a minute. |
 | A mirror resumed the segment of a revoked relay. | A restart forgets revocations. | A revocation closes it. |
 
-The storage tester (a model) found a regression with `operator-resumed-mirror-fills-quota`. A relay did not measure its copy on a resumed mirror, filled the quota, and had no room
+The storage tester (a model) found a regression with `mirror-resumed-mirror-fills-quota`. A relay did not measure its copy on a resumed mirror, filled the quota, and had no room
 for its next segment. It now measures the copy, and defers messages as near any quota.
 
 **Cost.** One `pwrite` for each commit on the relay and on its mirror, which I did not measure, and one more directory request at a start and at a graceful stop.

@@ -10,4 +10,4 @@
 
 That inference was still [wrong for a code from before the recovery](../library/approval-of-suspended-link-misreports-key.md).
 
-**Test.** `clients-approval-after-recovery-misreports-key`.
+**Test.** `library-approval-after-recovery-misreports-key`.

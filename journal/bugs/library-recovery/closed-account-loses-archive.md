@@ -10,4 +10,4 @@ download was rejected, because the closure can follow that answer.
 
 **Remains.** An entry that an earlier release has deferred has no such cursor.
 
-**Test.** `client::closure::archive_is_shown_on_a_device_that_does_not_know_of_the_closure`; `clients-closed-account-loses-archive`.
+**Test.** `client::closure::archive_is_shown_on_a_device_that_does_not_know_of_the_closure`; `library-closed-account-loses-archive`.

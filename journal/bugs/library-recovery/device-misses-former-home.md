@@ -20,4 +20,4 @@ which covers a recovery by an earlier release.
 
 **Limit.** After a missed move, the recovering device must run this release and reach the new home once.
 
-**Tests.** `client::archives::device_that_missed_a_move_and_a_recovery_reads_each_archive` and `profile_of_a_release_without_a_stored_route_reads_the_archive`; `clients-upgraded-profile-ignores-archive`.
+**Tests.** `client::archives::device_that_missed_a_move_and_a_recovery_reads_each_archive` and `profile_of_a_release_without_a_stored_route_reads_the_archive`; `library-upgraded-profile-ignores-archive`.

@@ -9,4 +9,4 @@
 The same tester then showed that a device which stayed connected during the replacement never learned the new nodes, and could not follow a takeover. When a directory node is
 removed, a relay now closes its sessions, 500 each second, so that each device gets a new hello. Polling was rejected: it costs all the time, and would not help released clients.
 
-**Test.** `operator-recover-after-directory-replacement` and `operator-connected-device-misses-directory-nodes`.
+**Test.** `library-recover-after-directory-replacement` and `library-connected-device-misses-directory-nodes`.

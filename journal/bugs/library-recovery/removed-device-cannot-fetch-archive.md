@@ -8,4 +8,4 @@
 
 **Cost.** None.
 
-**Test.** `clients-revoked-device-cannot-fetch-archive`.
+**Test.** `library-revoked-device-cannot-fetch-archive`.

@@ -9,4 +9,4 @@ a row between two rows of the new incarnation. That row was refused, and got a l
 again. A process with a lower login neither seals nor submits, and connects to the stored route's home. The route's signatures are verified first,
 so a home cannot stop the outbox with an invented incarnation.
 
-**Test.** `outbox::tests::process_at_a_former_home_neither_seals_nor_submits`; `leads-client-two-processes-reorder-after-recovery`.
+**Test.** `outbox::tests::process_at_a_former_home_neither_seals_nor_submits`; `library-two-processes-reorder-after-recovery`.

@@ -6,4 +6,4 @@
 
 **Fix.** The erasure spares every row of the view `unsaved`.
 
-**Test.** `outbox::tests::deleted_message_that_is_requeued_keeps_its_content_until_it_is_saved`; `leads-client-delete-history-loses-sent-copy`.
+**Test.** `outbox::tests::deleted_message_that_is_requeued_keeps_its_content_until_it_is_saved`; `library-delete-history-loses-sent-copy`.

@@ -16,7 +16,7 @@
 A device that has gained a second one since the backup finds its own `CopiesOmitted` notice instead, which a link now sends too.
 
 **Cost.** One request for each process, concurrent with its first key query. The entry also appears if the forgotten envelopes were only notices, or if a removed device has saved
-the highest key. Two tests and the set-up of `leads-client-second-restore-loses-message` now get that entry; in each, the profile does lack sent messages.
+the highest key. Two tests and the set-up of `library-second-restore-loses-message` now get that entry; in each, the profile does lack sent messages.
 
 **Remains.** A home of 1b487a5 refuses the request, and the gap is then not reported.
 

@@ -22,4 +22,4 @@ inferences at the sender. The device checker lost the matching exemptions: `alre
 **Remains.** A request that a device has made before its upgrade has no such notice, and counts as shown after a restore.
 
 **Test.** `client::repair::restored_requester_resumes_only_a_pending_repair` and `restored_requester_tells_a_sender_that_has_lost_its_device_and_its_timeline`;
-`leads-client-second-restore-loses-message`.
+`library-second-restore-loses-message`.

@@ -8,5 +8,5 @@
 
 **Cost.** A former home that sends slowly on purpose can delay a device's timeline by 16 minutes in total.
 
-**Test.** `clients-slow-link-never-reads-archive`. Its first version failed on 27cefbd, but did not separate the two parts of the fix. It now has a device for each,
+**Test.** `library-slow-link-never-reads-archive`. Its first version failed on 27cefbd, but did not separate the two parts of the fix. It now has a device for each,
 and both fail in a build without them.

@@ -6,4 +6,4 @@
 
 **Fix.** It reads the cursor after that login. If the inbox has caught up by then, the inbox has recorded that it was behind. There is no cost.
 
-**Test.** `clients-unrestored-outbox-withholds-message`.
+**Test.** `library-unrestored-outbox-withholds-message`.

@@ -13,7 +13,7 @@ Retrying without a limit was rejected: a device that reaches only its home would
 **Cost.** Up to 4 KiB at the directory for such an account, written at most once a second, and one request a day from each of its devices. Without the directory, both calls fail after 20 s, although
 the home has made the change.
 
-**A regression.** The limit was first 30 s, like the commands' timeout, so they blamed the home. A tester of the fix (a model) found that: `clients-revocation-timeout-blames-home`.
+**A regression.** The limit was first 30 s, like the commands' timeout, so they blamed the home. A tester of the fix (a model) found that: `library-revocation-timeout-blames-home`.
 
 **Remains.** A revocation by a client of 1b487a5 or through the API is recorded only once an upgraded device has seen it. A restored directory lacks a list for up to a day of a device's use, and a closure until the next login.
 

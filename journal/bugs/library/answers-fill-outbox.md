@@ -15,6 +15,6 @@ bounded by 32 times what the application has sent to that account.
 Only the recipient's home can rule out its delivery. A reserve for other recipients at the home was not built: the quota is documented and tested as one for the account, and a client repeats
 its whole window of submits after a refusal, so its queued answers would still hold back the rest. `messages_for_one_recipient_leave_outbox_quota_for_others` is expected to fail.
 
-**Test.** `hostile_notices::answers_to_strangers_are_bounded_in_bytes_and_stop_no_other_repair`; `guards-stranger-fills-outbox`.
+**Test.** `hostile_notices::answers_to_strangers_are_bounded_in_bytes_and_stop_no_other_repair`; `library-stranger-fills-outbox`.
 
 Status: not reached

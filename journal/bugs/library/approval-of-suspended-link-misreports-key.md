@@ -13,5 +13,5 @@ An answer of "may lack the key" would have been true too, but would leave the us
 
 **Cost.** To share the key in this case, the user runs `device link` again.
 
-**Test.** `client::approvals::approval_after_a_recovery_reports_whether_the_device_has_the_account_key`. `clients-approval-of-suspended-link-misreports-key` had required
+**Test.** `client::approvals::approval_after_a_recovery_reports_whether_the_device_has_the_account_key`. `library-approval-of-suspended-link-misreports-key` had required
 the key and success. It now requires success exactly if the device has the key, which still fails on 016f423.

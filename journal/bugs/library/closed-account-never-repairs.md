@@ -17,4 +17,4 @@ tell a notice from a message. It can, as it does for sent copies: a notice start
 A device that knows of the closure ends its repairs with `undeliverable`. A home of 1b487a5 still refuses them. An API client's message with that prefix is saved too.
 
 **Test.** `client::closure::closure_reports_an_unreadable_message_to_both_accounts`; `other_device_reports_its_unreadable_message_after_the_closure`;
-`clients-closed-account-never-repairs` and `library-closed-account-keeps-unreadable-message`.
+`library-closed-account-never-repairs` and `library-closed-account-keeps-unreadable-message`.

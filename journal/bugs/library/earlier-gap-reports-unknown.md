@@ -8,4 +8,4 @@ A message that was sealed again after a recovery also kept its old position, so 
 
 **Fix.** A gap skips the provisional statuses. A message follows the `reset` of the incarnation in which it got its key.
 
-**Test.** `outbox::tests::dropped_outcome_is_derived_although_an_earlier_gap_is_read_later`; `leads-client-earlier-gap-reports-unknown`.
+**Test.** `outbox::tests::dropped_outcome_is_derived_although_an_earlier_gap_is_read_later`; `library-earlier-gap-reports-unknown`.

@@ -11,4 +11,4 @@ read was rejected, because a message may still be in transit.
 
 **Cost.** While the account is full, new sessions start from the fallback key.
 
-**Test.** The tests of `crypto::prekey_retention`; `clients-prekey-refills-destroy-unread-message`.
+**Test.** The tests of `crypto::prekey_retention`; `library-prekey-refills-destroy-unread-message`.

@@ -9,4 +9,4 @@ Evicting once the timeline is read was rejected: a peer that reads slowly replie
 
 **Cost.** More sessions stay in the profile, for up to a year. An index keeps their lookup independent of their number.
 
-**Test.** `crypto::tests::new_sessions_do_not_evict_the_session_of_an_unread_reply`; `clients-bulk-send-evicts-session-of-unread-reply`.
+**Test.** `crypto::tests::new_sessions_do_not_evict_the_session_of_an_unread_reply`; `library-bulk-send-evicts-session-of-unread-reply`.

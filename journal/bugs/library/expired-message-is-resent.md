@@ -8,4 +8,4 @@
 
 **Cost.** A message that expires only after its offer gives its recipient a `repair_failed` entry.
 
-**Test.** `repair::tests::expired_message_is_not_resent_and_keeps_its_status`; `clients-expired-message-is-shown-after-recovery`.
+**Test.** `repair::tests::expired_message_is_not_resent_and_keeps_its_status`; `library-expired-message-is-shown-after-recovery`.

@@ -10,4 +10,4 @@
 
 **Cost.** With a permanently unreadable certificate file, each full handshake loads the roots again.
 
-**Test.** The script `clients-failed-root-load-is-permanent`.
+**Test.** The script `library-failed-root-load-is-permanent`.

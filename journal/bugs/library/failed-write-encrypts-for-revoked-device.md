@@ -8,4 +8,4 @@ The list of the own account, which a login provides once, was lost in the same w
 **Fix.** After a failed transaction, both are passed to the next one. Clearing only the mark was rejected: if the second query gets no answer, the
 sender continues with the stored list.
 
-**Test.** `client::outbox::failed_write_does_not_discard_a_fetched_revocation`; `leads-client-failed-write-encrypts-for-revoked-device`.
+**Test.** `client::outbox::failed_write_does_not_discard_a_fetched_revocation`; `library-failed-write-encrypts-for-revoked-device`.

@@ -17,6 +17,6 @@ a repair gives up, and a proof in the notice would drop the true reports of rele
 `stranger_cannot_report_an_unsent_key_to_a_second_device` is expected to fail.
 
 **Test.** `hostile_notices::only_its_recipient_can_report_the_key_of_a_stored_message` and `invalid_device_list_is_neither_used_nor_kept`;
-`leads-client-stranger-forges-repair-failed` and `leads-client-invalid-device-list-stalls-bot`.
+`library-stranger-forges-repair-failed` and `library-invalid-device-list-stalls-bot`.
 
 Status: tried and not fixed

@@ -12,4 +12,4 @@ A reserve file was rejected. It would have to hold the largest batch, which is s
 
 **Remains.** Another program, or the application's own `enqueue`, can use the reserve. Windows has none.
 
-**Test.** `clients-full-disk-blocks-deletion`.
+**Test.** `library-full-disk-blocks-deletion`.

@@ -11,4 +11,4 @@ Revoking the device at that time was rejected: a restored backup can hold the ap
 
 **Remains.** If the approving profile is not used within that time, the device stays listed until it is linked again or revoked. It has a `devices_changed` entry.
 
-**Test.** `client::devices::next_process_finishes_an_approval_that_has_listed_its_device` and `link::tests`; `leads-client-killed-approver-hangs-link`.
+**Test.** `client::devices::next_process_finishes_an_approval_that_has_listed_its_device` and `link::tests`; `library-killed-approver-hangs-link`.

@@ -12,4 +12,4 @@ therefore still needs the same call.
 
 **Cost.** Three more index lookups for each new idempotency key.
 
-**Test.** The script `clients-key-repeats-with-other-recipients`.
+**Test.** The script `library-key-repeats-with-other-recipients`.

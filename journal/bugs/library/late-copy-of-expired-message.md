@@ -12,4 +12,4 @@ device can still correct them.
 
 **Cost.** Such a late copy of a delivered message can be `unknown`.
 
-**Test.** The script `clients-late-copy-of-expired-message-is-delivered`.
+**Test.** The script `library-late-copy-of-expired-message-is-delivered`.

@@ -6,4 +6,4 @@
 
 **Fix.** The approval first asks the home whether the account is closed. A closure between those two requests still leaves the device listed.
 
-**Test.** `client::closure::refused_approval_adds_no_device`; `clients-closed-account-hangs-link`.
+**Test.** `client::closure::refused_approval_adds_no_device`; `library-closed-account-hangs-link`.

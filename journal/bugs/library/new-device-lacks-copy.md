@@ -14,4 +14,4 @@ Tracking the open requests, and reporting them when their device is removed, was
 
 **Cost.** The entry stays when the copy arrives later. Both devices need this release.
 
-**Test.** `client::conversation::device_without_a_prekey_reports_the_copy_that_only_a_lost_device_can_repeat`; `clients-new-device-lacks-copy-without-report`.
+**Test.** `client::conversation::device_without_a_prekey_reports_the_copy_that_only_a_lost_device_can_repeat`; `library-new-device-lacks-copy-without-report`.

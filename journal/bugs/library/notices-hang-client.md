@@ -9,4 +9,4 @@ transaction: 2 × 16,000 × 40,000 rows for one notice. A kill rolled the work b
 [queue fewer requests](repair-quota.md). A client that was stuck reads the same entries again after the upgrade, and passes them.
 
 **Test.** `hostile_notices::lookup_of_an_id_does_not_scan_the_queue`, which counts SQLite's steps, and `notice_with_more_ids_than_an_offer_is_unreadable`;
-`guards-stranger-hangs-timeline`.
+`library-stranger-hangs-timeline`.

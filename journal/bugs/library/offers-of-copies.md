@@ -9,4 +9,4 @@
 
 **Cost.** One further offer for such a report.
 
-**Test.** `repair::tests::confirmed_message_is_offered_only_to_an_addressee_that_lacks_it`; `clients-sending-device-reports-read-message` and `clients-offer-of-copy-excludes-second-device`.
+**Test.** `repair::tests::confirmed_message_is_offered_only_to_an_addressee_that_lacks_it`; `library-sending-device-reports-read-message` and `library-offer-of-copy-excludes-second-device`.

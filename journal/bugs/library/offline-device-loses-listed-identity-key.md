@@ -10,4 +10,4 @@
 
 **Cost.** A device that still lists its first key derives one public key for each stored revocation in each transaction.
 
-**Test.** `guards-offline-device-loses-listed-identity-key`.
+**Test.** `library-offline-device-loses-listed-identity-key`.

@@ -9,4 +9,4 @@ The link's transit time cannot serve as that allowance, because it grows while a
 
 **Cost.** If a working peer is that slow, the device repeats those queries, and each may have used a one-time prekey. Six paused relays together can still hold all permits for one timeout.
 
-**Test.** `link::keys::tests` in `vireo-relay`; `clients-paused-relay-delays-other-recipients`.
+**Test.** `link::keys::tests` in `vireo-relay`; `library-paused-relay-delays-other-recipients`.

@@ -27,6 +27,6 @@ large notice can use it. That raises the bound on a device's unresolved envelope
 theirs, so any finite total can be used up. Without a total, the same accounts would [fill the outbox](answers-fill-outbox.md), which stops all sending.
 `any_number_of_strangers_cannot_stop_the_repair_for_a_new_contact` is expected to fail.
 
-**Test.** The module `repair::tests::hostile_notices`, and `format_5_tests` for the migration; `guards-stranger-exhausts-repair-quota`.
+**Test.** The module `repair::tests::hostile_notices`, and `format_5_tests` for the migration; `library-stranger-exhausts-repair-quota`.
 
 Status: tried and not fixed

@@ -10,4 +10,4 @@
 
 **Cost.** None is known.
 
-**Test.** `guards-repeated-approval-calls-active-device-revoked`.
+**Test.** `library-repeated-approval-calls-active-device-revoked`.

@@ -14,7 +14,7 @@ approval.
 
 **Cost.** The profile keeps a copy of its sessions until the approval ends, or for about 15 minutes.
 
-**Test.** The script `clients-resumed-link-skips-messages`.
+**Test.** The script `library-resumed-link-skips-messages`.
 
 **Regression.** The tester of this fix (a model) got a false `dropped` entry in 10 of 24 links to a busy account: the home hides what the approver
-acknowledges before the listing. The new device now starts at its first readable entry (`clients-linked-device-reports-false-gap`).
+acknowledges before the listing. The new device now starts at its first readable entry (`library-linked-device-reports-false-gap`).

@@ -14,4 +14,4 @@ ever would delay the device's other submits for ever.
 **Cost.** With damage that stays, a message is reported 5 minutes later. Until then other submits wait for its backoff of up to 3 s, or
 longer if over 512 such submits fill the window. The check for a restore has no such limit: its recipient's messages stay in the outbox.
 
-**Test.** `submit_queue::tests::damage_is_final_only_after_the_retry_period_on_one_connection`, and `reports-damaged-read-fails-message`.
+**Test.** `submit_queue::tests::damage_is_final_only_after_the_retry_period_on_one_connection`, and `library-damaged-read-fails-message`.

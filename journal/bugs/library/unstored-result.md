@@ -10,4 +10,4 @@ rejected, because a kill skips that.
 **Cost.** `send` waits for two fsyncs of the profile instead of one; concurrent calls share them. The latency was not measured. A sequential sender's copies for
 its other devices are batched less.
 
-**Test.** `client::interruptions::result_is_stored_before_send_returns`; `clients-confirmed-message-becomes-unknown`.
+**Test.** `client::interruptions::result_is_stored_before_send_returns`; `library-confirmed-message-becomes-unknown`.

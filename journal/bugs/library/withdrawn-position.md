@@ -11,4 +11,4 @@ positions got no error, and skipped the next message.
 **Cost.** One more row is written for each batch of entries.
 
 **Test.** `client::interruptions::timeline_that_ends_before_the_history_is_an_error` and `reader_that_is_never_closed_stores_the_receipts_of_its_home`;
-`clients-withdrawn-position-is-not-detected`.
+`library-withdrawn-position-is-not-detected`.

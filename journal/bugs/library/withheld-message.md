@@ -18,4 +18,4 @@ and so does the device test's decoder. A notice to the own account was rejected:
 **Remains.** A device of the sender without a copy gets one entry for each reporting device.
 
 **Test.** `client::repair::withheld_message_is_reported_without_its_device_unless_it_was_shown`, which replaces the test of the immediate report;
-`leads-client-withheld-message-is-not-reported` and `clients-withheld-message-to-old-recipient-is-lost`.
+`library-withheld-message-is-not-reported` and `clients-withheld-message-to-old-recipient-is-lost`.

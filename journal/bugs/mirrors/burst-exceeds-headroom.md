@@ -10,4 +10,4 @@
 
 **Cost.** That step takes time quadratic in the number of sources, about once a second while free space is low and falling.
 
-**Test.** `storage-mirror-volume-shrinks-after-burst`.
+**Test.** `mirror-volume-shrinks-after-burst`.

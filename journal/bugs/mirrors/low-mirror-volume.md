@@ -13,6 +13,6 @@
 **Still open.** Below that, or if writes fail, the mirror accepts no commit. A deletion is a commit, and confirming it on one disk would let a restore undo it. A read waits for the commits before it, because its
 partition has already applied them. Preallocated space would only postpone this, because a program that fills the volume also takes what is released.
 
-**Tests.** `storage-low-mirror-volume-stops-reads`. `relay_serves_reads_while_every_write_of_its_only_mirror_fails` is expected to fail.
+**Tests.** `mirror-low-mirror-volume-stops-reads`. `relay_serves_reads_while_every_write_of_its_only_mirror_fails` is expected to fail.
 
 Status: not reached

@@ -9,4 +9,4 @@
 **Cost.** A second copy that starts while the original is silent can redirect peers and devices to itself. The original publishes its own descriptor again after its next renewal.
 
 **Test.** `mirrors::switching::mutual_mirrors_start_after_a_crash_although_both_have_a_new_address`.
-`operator-mutual-mirrors-change-address` passes.
+`mirror-mutual-mirrors-change-address` passes.

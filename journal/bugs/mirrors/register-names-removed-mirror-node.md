@@ -10,4 +10,4 @@
 
 **Cost.** None is known.
 
-**Test.** `operator-register-names-removed-mirror-node`.
+**Test.** `mirror-register-names-removed-mirror-node`.

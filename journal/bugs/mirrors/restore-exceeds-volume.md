@@ -16,8 +16,8 @@ copy, replaces the store with an empty one, and restores again. That costs two m
 `mirror-restore-space` accepted an error that named the remedy, and now requires the restore.
 
 **Still open.** A damaged store stays until its restore has succeeded. It may hold confirmed commits that a faulty mirror lacks, and that shows only once the restored store is checked against the receipt.
-`storage-damaged-store-blocks-restore` is expected to fail.
+`mirror-damaged-store-blocks-restore` is expected to fail.
 
-**Test.** `reached_threshold_frees_deleted_bodies_before_the_call_returns` in `free_space.rs`. Only the reproduction `storage-restore-exceeds-volume` fills a real volume.
+**Test.** `reached_threshold_frees_deleted_bodies_before_the_call_returns` in `free_space.rs`. Only the reproduction `mirror-restore-exceeds-volume` fills a real volume.
 
 Status: not reached

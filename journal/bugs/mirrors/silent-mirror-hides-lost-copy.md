@@ -21,7 +21,7 @@ The tester of this fix (a model) found two regressions, each of which stopped co
 **Cost.** If one mirror has lost data and another is silent, commits wait for a new copy or for that mirror's answer. With several mirrors, a switch after a crash takes one more connection.
 
 **Tests.** `mirrors::switching::silent_mirror_without_a_copy_does_not_hide_…`. The mirror model tries each set of silent mirrors, and fails without `Condition::SilentMirrorBound`.
-The regressions have `silent_mirror_covers_the_lag_of_another_…`, `storage-mirror-restarts-stall-commits` and `storage-stale-listing-stalls-commits`.
+The regressions have `silent_mirror_covers_the_lag_of_another_…`, `mirror-restarts-stall-commits` and `mirror-stale-listing-stalls-commits`.
 
 Two of these checks were wrong at first:
 

@@ -10,4 +10,4 @@
 
 **Cost.** Until the next checkpoint, it also counts messages that are already deleted.
 
-**Test.** `operator-switch-ignores-unflushed-data`.
+**Test.** `mirror-switch-ignores-unflushed-data`.

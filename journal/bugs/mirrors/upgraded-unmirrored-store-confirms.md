@@ -10,4 +10,4 @@
 
 **Cost.** It is unavailable until its first copy is complete.
 
-**Test.** `storage-upgraded-unmirrored-store-confirms`.
+**Test.** `mirror-upgraded-unmirrored-store-confirms`.

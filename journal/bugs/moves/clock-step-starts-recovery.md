@@ -18,5 +18,5 @@ only need to rise), VAPID tokens, metrics and the ages in `admin queue` (none is
 
 **Cost.** A relay that starts with a wrong clock no longer serves HTTP reads until the clock is corrected.
 
-**Tests.** `core-clock-step-starts-recovery-early` and `history-clock-step-turns-move-into-recovery`; the system module `clock_steps`
+**Tests.** `move-clock-step-starts-recovery-early` and `move-clock-step-turns-move-into-recovery`; the system module `clock_steps`
 covers the time that partitions get.

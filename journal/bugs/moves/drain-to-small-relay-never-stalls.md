@@ -10,4 +10,4 @@
 
 **Cost.** None is known.
 
-**Test.** `operator-drain-to-small-relay-never-stalls`.
+**Test.** `move-drain-to-small-relay-never-stalls`.

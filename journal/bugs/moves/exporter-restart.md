@@ -16,4 +16,4 @@ Cost: a recovery from a relay whose mirror has vanished too waits up to an hour 
 
 ## Tests
 
-`recovery_waits_for_a_takeover_whose_mirror_or_exporter_is_silent`. The simulator's exporter is never silent. Script: `core-recover-during-exporter-restart`.
+`recovery_waits_for_a_takeover_whose_mirror_or_exporter_is_silent`. The simulator's exporter is never silent. Script: `move-recover-during-exporter-restart`.

@@ -6,7 +6,7 @@
 
 **Cause.** A fenced account's last chunk waited behind up to 31 chunks of other moves, for longer than the fence's 20 s.
 
-**Fix.** The send queue puts a chunk with a release before the other large chunks. That passed its first run of `core-busy-link-times-out-fences`, but failed 3 of the next 8:
+**Fix.** The send queue puts a chunk with a release before the other large chunks. That passed its first run of `move-busy-link-times-out-fences`, but failed 3 of the next 8:
 the socket's send buffer held another 3 to 4 MB. With `TCP_NOTSENT_LOWAT` on Linux, the unchanged script passed 10 of 10.
 
 **What remains.** Nothing overtakes the bytes in the network, so a path that buffers 20 s of them still times fences out. The script's proxy could grow such a buffer, and now has a fixed one.

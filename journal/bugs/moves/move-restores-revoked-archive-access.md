@@ -10,4 +10,4 @@
 
 **Cost.** None is known.
 
-**Test.** `core-move-restores-revoked-archive-access`.
+**Test.** `move-restores-revoked-archive-access`.

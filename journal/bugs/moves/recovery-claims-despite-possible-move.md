@@ -20,6 +20,6 @@ waits for its operator, and a deferred recovery for its delay. That wait has [si
 
 **Tests.** `moves::connected_source_has_30_seconds_for_its_first_chunk` and `moves::destination_that_was_down_beyond_the_delay_tries_the_move_first`
 in the simulator, and `disk_faults::move_waits_for_the_repair_of_a_flipped_bit_from_the_mirror`.
-The scripts `core-recover-after-hop-discards-unread-mail`, `core-repeated-recover-aborts-lossless-move`,
-`core-timed-out-recover-forgets-unseen-hop`, `core-late-destination-discards-unread-mail` and `core-repairable-damage-discards-unread-mail` cover the cases. No safety rule
+The scripts `move-recover-after-hop-discards-unread-mail`, `move-repeated-recover-aborts-lossless-move`,
+`move-timed-out-recover-forgets-unseen-hop`, `move-late-destination-discards-unread-mail` and `move-repairable-damage-discards-unread-mail` cover the cases. No safety rule
 changed: each fix only delays a claim or loses a message, which the model already allows.

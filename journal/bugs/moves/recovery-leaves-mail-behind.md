@@ -31,5 +31,5 @@ The tester of the fix (a model) found three regressions. A restored profile stor
 - With `--key-file`, only the replaced devices have the keys of the unread messages, and [can read them](../library-recovery/removed-device-cannot-fetch-archive.md). A sender that runs the library reports them as failed.
 - If the home never returns and its takeover starts only after the claim has committed, the archive exists only on the mirror. That is [open](../library-recovery/late-takeover-leaves-archive.md).
 
-**Tests.** `client::archives`. The scripts `recovery-from-answering-home` and `core-recover-from-standby-home-waits` pass. Five tests of repairs had used this bug
+**Tests.** `client::archives`. The scripts `recovery-from-answering-home` and `move-recover-from-standby-home-waits` pass. Five tests of repairs had used this bug
 to lose a message; they now destroy or stop the former home, and assert the same.

@@ -15,5 +15,5 @@ scan starts at a key that depends on the time.
 **Cost.** An abandoned export lasts one tick longer, and a late expiry timer may fire once more.
 
 **Tests.** `moves::time_to_read_a_chunk_does_not_count_as_the_silence_of_its_destination` in the simulator, and the scripts
-`leads-relay-slow-reads-restart-move` and `leads-relay-slow-reads-stall-expiry`. Only the latter covers the expiry timer, because the simulator's
+`move-slow-reads-restart-move` and `relay-slow-reads-stall-expiry`. Only the latter covers the expiry timer, because the simulator's
 cache misses are random and not by key.

@@ -10,4 +10,4 @@
 
 **Cost.** None is known.
 
-**Test.** `storage-backup-of-only-copy-is-refused`.
+**Test.** `operator-backup-of-only-copy-is-refused`.

@@ -14,4 +14,4 @@ It also counts stored claims, for `decommission`, `reset` and `declare-lost`. Th
 
 ## Tests
 
-`claimed_account_counts_for_both_relays`. Script: `leads-directory-decommission-ignores-claim`.
+`claimed_account_counts_for_both_relays`. Script: `operator-decommission-ignores-claim`.

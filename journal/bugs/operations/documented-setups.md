@@ -14,8 +14,8 @@ are corrected. Docker, nginx, Windows and real push and ACME services were not r
 
 **Cost.** After repeated ACME failures, a repair takes up to an hour to show, or a restart.
 
-**Test.** `operator-push-ignores-retry-after`, `test_web_push.py`, and `failed_orders_stay_below_the_limit_of_five_an_hour`.
+**Test.** `push-ignores-retry-after`, `test_web_push.py`, and `failed_orders_stay_below_the_limit_of_five_an_hour`.
 
 **Regressions.** The tester of this fix (a model) found two. The wait for `Retry-After` also delayed a new endpoint, and now ends for one
-(`operator-retry-after-blocks-new-push-endpoint`). A file capability for port 443 made the image fail under `--cap-drop ALL`, so the manual
+(`push-retry-after-blocks-new-endpoint`). A file capability for port 443 made the image fail under `--cap-drop ALL`, so the manual
 names the host's setting instead.

@@ -13,7 +13,7 @@ for 2 s.
 
 **Cost.** A link on which one chunk takes about a minute is reported as a stall. The drain continues.
 
-**Test.** The script `operator-drain-wait-never-stalls`.
+**Test.** The script `move-drain-wait-never-stalls`.
 
 The tester of this fix (a model) showed that a destination without room fetches the first chunk after each offer. That chunk no longer counts
-(`operator-drain-to-small-relay-never-stalls`).
+(`move-drain-to-small-relay-never-stalls`).

@@ -13,4 +13,4 @@
 
 **Cost.** `account_count` and `pending_message_count` can be `null`.
 
-**Tests.** The last three in `recovery::stalled_nodes`; none checks the text for a full disk. `operator-ready-with-wrong-clock` and `leads-directory-new-leader-not-ready` pass.
+**Tests.** The last three in `recovery::stalled_nodes`; none checks the text for a full disk. `operator-ready-with-wrong-clock` and `directory-new-leader-not-ready` pass.

@@ -10,4 +10,4 @@
 
 **Cost.** Only descriptors below 65,536 are closed.
 
-**Test.** `clients-forked-worker-keeps-profile-locked`.
+**Test.** `python-forked-worker-keeps-profile-locked`.

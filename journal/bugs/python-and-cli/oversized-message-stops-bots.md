@@ -11,4 +11,4 @@ hold such a message.
 
 **Cost.** Another client's message of 244 to 256 KiB is no longer shown.
 
-**Test.** `content_above_the_limit_is_unreadable_and_the_session_continues`, and the script `leads-client-oversized-message-stops-echo-bot`.
+**Test.** `content_above_the_limit_is_unreadable_and_the_session_continues`, and the script `library-oversized-message-stops-echo-bot`.

@@ -10,4 +10,4 @@
 
 **Cost.** None is known.
 
-**Test.** `clients-python-exit-skips-checkpoint`.
+**Test.** `python-exit-skips-checkpoint`.

@@ -22,4 +22,4 @@ the package can still hang in this way.
 
 **Test.** `test_exception_of_a_signal_handler_is_never_discarded` loses 206 of 1,000 exceptions on 1b487a5, and none now.
 `test_call_is_cancelled_after_an_interrupt_has_dropped_its_wake_up` interrupts each function of a wake-up in turn. It hangs with both earlier versions, except for one run without the fix
-that ended in an unexplained segmentation fault. `reports-python-interrupt-lost` and `library-python-signal-exit-is-lost` pass unchanged.
+that ended in an unexplained segmentation fault. `python-interrupt-lost` and `library-python-signal-exit-is-lost` pass unchanged.

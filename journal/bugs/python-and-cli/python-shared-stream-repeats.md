@@ -10,4 +10,4 @@
 
 **Cost.** Concurrent calls may read a batch that they discard.
 
-**Test.** The script `clients-python-shared-stream-repeats`.
+**Test.** The script `python-shared-stream-repeats`.

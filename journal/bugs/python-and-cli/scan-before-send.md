@@ -7,4 +7,4 @@ over a second, the scan therefore went first, and the submit's answer waited beh
 
 **Fix.** The outbox is idle only while it is logged in. A message that is queued during a scan still waits for the page that is in transit.
 
-**Test.** `client::outbox::first_message_on_a_slow_link_precedes_the_scan_of_the_timeline`; `clients-unread-entry-blocks-slow-send`.
+**Test.** `client::outbox::first_message_on_a_slow_link_precedes_the_scan_of_the_timeline`; `library-unread-entry-blocks-slow-send`.

@@ -10,4 +10,4 @@
 
 **Cost.** A failed command's last line need not be an error.
 
-**Test.** The script `clients-lines-prints-refusal-out-of-order`.
+**Test.** The script `library-lines-prints-refusal-out-of-order`.

@@ -13,14 +13,14 @@ the middle of a transaction, and the backup's read marks would not hold off a ch
 SQLite with the application, whose databases in rollback mode need POSIX semantics. Windows locks belong to a handle already.
 
 **Regression.** A forked child shared those locks, so a parent that was killed in a transaction left the profile locked. I first accepted that
-as a cost, and the tester of the clients' fixes (a model) showed it with `clients-forked-worker-keeps-profile-locked`. A child now closes the
+as a cost, and the tester of the clients' fixes (a model) showed it with `python-forked-worker-keeps-profile-locked`. A child now closes the
 locked descriptors below 65,536, and inherits no mapping, which would also keep the description alive.
 
 **Cost.** `unsafe` replacements of three system calls.
 
-**Test.** `test_sqlite3_backup_keeps_the_write_ahead_log` fails on 1b487a5. The script `reports-sqlite-backup-loses-outbox` passes.
+**Test.** `test_sqlite3_backup_keeps_the_write_ahead_log` fails on 1b487a5. The script `python-sqlite-backup-loses-outbox` passes.
 
-**Second regression.** Another tester (a model) showed that a normal exit no longer checkpointed the profile: `clients-python-exit-skips-checkpoint`.
+**Second regression.** Another tester (a model) showed that a normal exit no longer checkpointed the profile: `python-exit-skips-checkpoint`.
 The reader was closed last, and its exclusive lock conflicted with the shared one on the writer's descriptor. The writer is now closed last.
 
 **Other platforms.** On macOS and 32-bit Linux, an audit hook refuses `sqlite3.connect` and `open` for the database of an open client, and a client

@@ -11,5 +11,5 @@ every lock and semaphore of the client.
 
 **Cost.** One task for each call that does not complete at once. Not measured.
 
-**Test.** `test_calls_that_are_not_resumed_block_no_other_call` fails on 1b487a5. The script `reports-python-stopped-loop-blocks-client`
+**Test.** `test_calls_that_are_not_resumed_block_no_other_call` fails on 1b487a5. The script `python-stopped-loop-blocks-client`
 passes.

@@ -12,4 +12,4 @@ also remain for a local write, such as `contact add`, if the other process is su
 
 **Cost.** None.
 
-**Test.** The scripts `library-timeout-ignored-while-profile-is-locked` and `reports-suspended-command-blocks-timeout`.
+**Test.** The scripts `library-timeout-ignored-while-profile-is-locked` and `library-suspended-command-blocks-timeout`.

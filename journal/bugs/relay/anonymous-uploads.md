@@ -14,4 +14,4 @@ once. A budget of bytes without shares was rejected, because one address could h
 
 **Cost.** Sixteen addresses together can make large recoveries wait. Uploads with a login are limited only by the connection limits.
 
-**Test.** The script `clients-anonymous-sockets-hold-memory`, and the tests of `api/uploads.rs` and `api/lookups.rs`.
+**Test.** The script `relay-anonymous-sockets-hold-memory`, and the tests of `api/uploads.rs` and `api/lookups.rs`.

@@ -12,4 +12,4 @@ use it too.
 
 **Cost.** After a change of address with a slow name server, one dial goes to the old address, where the pinned key fails.
 
-**Test.** `next_attempt_gets_the_result_of_a_lookup_that_outlived_its_caller`, and the script `reports-first-name-server-down`.
+**Test.** `next_attempt_gets_the_result_of_a_lookup_that_outlived_its_caller`, and the script `relay-first-name-server-down`.

@@ -13,4 +13,4 @@ a quarter of the limit.
 
 **Cost.** Below 16,384 files, fewer peers can connect at once.
 
-**Test.** The script `reports-idle-connections-stop-storage`.
+**Test.** The script `relay-idle-connections-stop-storage`.

@@ -15,7 +15,7 @@ cleaner, but released relays could then not import the account. They carry this 
 **Key records** were not collected either while an account moved at least every 60 s, because each move restarted the grace period for retries.
 A second such row now carries the time served, and the start of the period. A continued period drops only the keys that were due at its start, so each key still gets 60 s of service.
 The source writes the row when an export starts: one that the fence's handler wrote would miss the last chunk.
-`frequent_moves_neither_restart_nor_shorten_the_grace_period` tests it, and `leads-relay-moves-prevent-key-collection` passes.
+`frequent_moves_neither_restart_nor_shorten_the_grace_period` tests it, and `relay-moves-prevent-key-collection` passes.
 
 **Still open.** The flow records
 of a silent peer also stay, up to the limit of a million: deleting one without the confirmation is the mutant `retire-on-timer`.

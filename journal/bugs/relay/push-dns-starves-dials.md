@@ -10,4 +10,4 @@
 
 **Cost.** One short-lived thread for each lookup.
 
-**Test.** `silent_names_take_one_thread_each_and_do_not_block_a_known_name`, and the script `reports-push-dns-starves-dials`.
+**Test.** `silent_names_take_one_thread_each_and_do_not_block_a_known_name`, and the script `push-dns-starves-dials`.

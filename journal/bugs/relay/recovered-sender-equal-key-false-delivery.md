@@ -10,4 +10,4 @@
 
 **Cost.** A true repetition of that key is not confirmed as delivered either.
 
-**Test.** `core-recovered-sender-equal-key-false-delivery`.
+**Test.** `relay-recovered-sender-equal-key-false-delivery`.

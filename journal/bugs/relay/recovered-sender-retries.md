@@ -20,7 +20,7 @@ after its deadline; it now becomes `unknown`. The history check found that a key
 
 **Cost.** For 15 minutes after a recovery, a key that really is out of order gets `key_too_old` too. An account that an earlier release has recovered has only the bound that its probes report.
 
-**Tests.** The `retry` tests of `recovered_senders` in the simulator. `core-recovered-sender-retry-after-new-message` and the testers' other scripts pass.
+**Tests.** The `retry` tests of `recovered_senders` in the simulator. `relay-recovered-sender-retry-after-new-message` and the testers' other scripts pass.
 
 **Not fixed.** `core-probe-waits-for-old-relay-clock`. A released relay with an untrusted clock would answer a `Deliver` with an impossible `previous_key`, which could serve as the
 probe. But it would not store the sender's rank, so a delayed delivery of the former home could raise the watermark after the answer. The stall is safer.

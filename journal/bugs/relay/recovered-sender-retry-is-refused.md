@@ -10,4 +10,4 @@
 
 **Cost.** A library of 1b487a5 reports such a message as `unknown`.
 
-**Test.** `core-recovered-sender-retry-is-refused`.
+**Test.** `relay-recovered-sender-retry-is-refused`.

@@ -17,7 +17,7 @@ whose offset each relay measures: a record is retired only once its key is overd
 
 Retaining each record 10 minutes longer was rejected, because collection would no longer follow a short window. Refusing such a window would end existing federations, whose window is fixed.
 
-**Tests.** `core-retired-flow-expires-delivered-retry`, and the `retry_of_a_retired_key` tests of `recovered_senders` in the simulator.
+**Tests.** `relay-retired-flow-expires-delivered-retry`, and the `retry_of_a_retired_key` tests of `recovered_senders` in the simulator.
 
 **What remains.** With such a window, the retry still looks like a new key if the directory's clock goes back between the two decisions, as after an election, or if the recipient's home runs an earlier release with a fast clock.
 `retry_of_a_retired_key_does_not_expire_with_a_window_below_the_clock_skew` is the expected failure.

@@ -10,10 +10,10 @@
 
 **Cost.** One service gets at most 64 concurrent requests: 1,280 wake-ups a second at 50 ms each, down from 5,120.
 
-**Test.** The scripts `core-silent-push-service-delays-others` and `guards-silent-push-service-delays-all-wake-ups`.
+**Test.** The scripts `push-silent-service-delays-others` and `push-silent-service-delays-all-wake-ups`.
 
 **Regression.** The first version took the service's permit first. The tester of the core's fixes (a model) showed that requests which waited for
-their account then held all permits of a working service: `core-waiting-wake-ups-hold-service-permits`. The account's permit now comes first.
+their account then held all permits of a working service: `push-waiting-wake-ups-hold-service-permits`. The account's permit now comes first.
 
 **Second fix.** Four silent origins with 32 accounts still took all permits. The origins that have answered their last request now have 256 permits of their own, which doubles the limit on sockets.
 Dividing the existing ones would have let fewer silent origins delay a new one. The test is `silent_services_delay_no_wake_up_for_a_service_that_answers`.

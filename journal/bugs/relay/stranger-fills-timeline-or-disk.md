@@ -29,6 +29,6 @@ are limited only by their quotas. Messages from before the upgrade have no index
 No division of bounded space can prevent the first: each of those accounts looks like a new correspondent, and a delivered message cannot be evicted. A share for each sender's relay would only
 move the attack to the relay of the honest stranger. `many_strangers_leave_a_share_to_another_stranger` is the expected failure.
 
-**Tests.** `shares` in the simulator. `core-stranger-fills-timeline` and `core-stranger-fills-disk` pass.
+**Tests.** `shares` in the simulator. `relay-stranger-fills-timeline` and `relay-stranger-fills-disk` pass.
 
 Status: tried and not fixed

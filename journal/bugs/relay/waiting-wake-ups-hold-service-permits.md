@@ -10,4 +10,4 @@
 
 **Cost.** None is known.
 
-**Test.** `core-waiting-wake-ups-hold-service-permits`.
+**Test.** `push-waiting-wake-ups-hold-service-permits`.

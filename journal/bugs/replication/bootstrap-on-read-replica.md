@@ -11,4 +11,4 @@ A restore on a new machine therefore still needs its address in the others' `pee
 **Cost.** Those connections, until the first voter has joined.
 
 **Test.** `erased_voters_join_a_read_replica_after_its_forced_bootstrap` in `vireo-replication`.
-`operator-force-bootstrap-on-read-replica` passes.
+`replication-force-bootstrap-on-read-replica` passes.

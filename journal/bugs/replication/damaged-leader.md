@@ -8,4 +8,4 @@
 
 **Cost.** One failover.
 
-**Test.** `damage::erased_node_joins_although_the_leader_has_a_damaged_block`. `consensus-damaged-leader-blocks-join` passes.
+**Test.** `damage::erased_node_joins_although_the_leader_has_a_damaged_block`. `replication-damaged-leader-blocks-join` passes.

@@ -10,4 +10,4 @@
 
 **Cost.** The operator may have to repeat it.
 
-**Test.** `storage-enable-with-incomplete-copy`.
+**Test.** `replication-enable-with-incomplete-copy`.

@@ -24,5 +24,5 @@ the boots up to it on evidence of an unknown boot. Without a current floor it wi
 A copy that has started more than 128 boots, or leads by over 60 s of commits, still leaves the newest disks refused.
 
 **Tests.** `rollback::newest_disks_of_a_group_start_after_its_old_disks_have_committed`, and three checks in the simulator's `leases`, which catch the mutants
-`SharedBoot`, `OnlyLastBootWithdrawn` and `NoWithdrawalFloor`. `leads-directory-group-newest-disks-refused` and `consensus-newest-disks-refused-after-failover`
+`SharedBoot`, `OnlyLastBootWithdrawn` and `NoWithdrawalFloor`. `replication-group-newest-disks-refused` and `replication-newest-disks-refused-after-failover`
 passed unchanged. Since the fix of [L16](../leases-and-clocks/old-copy-answers.md), both simulate a reboot, without which their old disks never start.

@@ -9,4 +9,4 @@
 **Cost.** A refusal takes two election timeouts. A voter that lags by more than that does not count.
 
 **Test.** `removal_is_refused_immediately_after_another_voter_has_stopped` in `vireo-replication`.
-`core-remove-node-leaves-no-quorum` passes.
+`replication-remove-node-leaves-no-quorum` passes.

@@ -14,9 +14,9 @@ majority logged its barrier. The remaining voters therefore confirm that they ha
 My first design counted every empty entry as a barrier. A new leader appends two by itself, so a leader's graceful stop would have voided its own record. Those two are exempt,
 and a start takes its bound from the second of two barriers, which cannot be one of them. The unreleased record also omitted installed snapshots.
 
-The tester of this fix (a model) showed with `core-idle-voter-cannot-restart-with-voter-down` that the margin for the clocks' rates voided the record of an idle group within a minute.
+The tester of this fix (a model) showed with `replication-idle-voter-cannot-restart-with-voter-down` that the margin for the clocks' rates voided the record of an idle group within a minute.
 A node that hears a leader now rewrites it each second. With five voters, a start's own barrier could overtake its request for a confirmation
-(`core-own-barrier-voids-restart-record`), so those requests now come first, which delays the start by one timeout if a voter is silent.
+(`lease-own-barrier-voids-restart-record`), so those requests now come first, which delays the start by one timeout if a voter is silent.
 
 The first test below failed about once in 30 runs on a busy machine. I first suspected slow answers and a repeated barrier at the start of a term; log lines showed neither.
 A restarted node that is elected is ready before its join, whose barrier then followed the other voter's stop. A leader whose membership is current now skips the join.

@@ -9,4 +9,4 @@ My first version counted renewals at the directory, and failed: relays only prob
 
 **Cost.** The end of a directory outage can cause one needless transfer. A leader that only devices cannot reach still keeps its leadership.
 
-**Tests.** `core-unreachable-relay-leader-keeps-leadership` and `core-unreachable-directory-leader-keeps-leadership`.
+**Tests.** `replication-unreachable-relay-leader-keeps-leadership` and `directory-unreachable-leader-keeps-leadership`.

@@ -12,4 +12,4 @@ log file on a hung disk still blocks, because `poll` always accepts a file.
 
 **Cost.** One system call for each line. Lines are lost while the reader is a full pipe buffer behind.
 
-**Test.** `write_to_a_full_pipe_fails_instead_of_blocking`, and the scripts `reports-log-write-panic` and `reports-hangup-kills-node`.
+**Test.** `write_to_a_full_pipe_fails_instead_of_blocking`, and the scripts `storage-log-write-panic` and `relay-hangup-kills-node`.

@@ -10,4 +10,4 @@
 
 **Cost.** Less slack for the inflow between two checks of the disk.
 
-**Test.** `store-reserve-stalls-relay-with-free-space`.
+**Test.** `storage-reserve-stalls-relay-with-free-space`.

@@ -10,4 +10,4 @@
 
 **Cost.** None is known.
 
-**Test.** `operator-blocking-fallback-exporter-stalls-takeover`.
+**Test.** `takeover-blocking-fallback-exporter-stalls-takeover`.

@@ -14,4 +14,4 @@ It connects to `peers.listen` if the mirror has its key and its address. The oth
 
 ## Tests
 
-The script `consensus-exporter-dials-own-address`. The system tests of takeovers use the same path.
+The script `takeover-exporter-dials-own-address`. The system tests of takeovers use the same path.

@@ -9,5 +9,5 @@
 **Cost.** A failover before the seal can now replace the exporter, which repeats its first steps.
 
 **Test.** `exporter_of_which_only_a_follower_renews_is_replaced` in `vireo-directory-core`.
-`consensus-exporter-without-quorum` first still failed: its home often chooses two nodes of the group as its mirrors, so no replacement exists.
+`takeover-exporter-without-quorum` first still failed: its home often chooses two nodes of the group as its mirrors, so no replacement exists.
 Since `takeovers` names a stopped exporter, it passed 4 of 4 runs, one by a replacement and three by that reason.

@@ -17,4 +17,4 @@ Still open: after a directory repair, a stored base stays.
 
 ## Tests
 
-`base_is_the_tail_of_the_mirror_that_is_not_lost` and `loss_of_a_mirror_clears_the_base_only_before_any_export`. The simulator's takeovers have no declarations of loss. Script: `core-lost-mirror-tail-blocks-takeover`.
+`base_is_the_tail_of_the_mirror_that_is_not_lost` and `loss_of_a_mirror_clears_the_base_only_before_any_export`. The simulator's takeovers have no declarations of loss. Script: `takeover-lost-mirror-tail-blocks-takeover`.

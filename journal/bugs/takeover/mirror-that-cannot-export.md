@@ -18,7 +18,7 @@ A relay of an earlier release closes the connection at the request, and so is ne
 **A failed attempt.** The first version waited for the survey of mirrors. The reproduction killed the relay before it had any offer. A start now asks at once, and is not `protected` before that.
 
 The tester of this fix (a model) found two gaps. The segments that an earlier release had written on a directory node had no deposited key, so the export called an intact copy damaged. A start now deposits
-those. A fallback exporter that blocked the relay after its offer was never replaced; it now declines. The scripts are `operator-upgraded-relay-takeover-lacks-key` and `operator-blocking-fallback-exporter-stalls-takeover`.
+those. A fallback exporter that blocked the relay after its offer was never replaced; it now declines. The scripts are `takeover-upgraded-relay-takeover-lacks-key` and `takeover-blocking-fallback-exporter-stalls-takeover`.
 
 **Cost.** Three handshakes and up to three directory reads a minute for each relay, and up to 800 bytes in its snapshot. `mirror_host.max_relay_count = 0` no longer keeps a relay from being an exporter.
 

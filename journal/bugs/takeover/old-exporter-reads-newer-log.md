@@ -11,4 +11,4 @@ each start would have left a gap until its upload.
 
 **Cost.** The takeover waits until the exporter is upgraded or another is named. Builds of format 4 without the marker cannot read these records either.
 
-**Tests.** `operator-old-exporter-takes-over-upgraded-relay` and `format_marker_changes_no_row_and_a_newer_one_is_refused`.
+**Tests.** `takeover-old-exporter-takes-over-upgraded-relay` and `format_marker_changes_no_row_and_a_newer_one_is_refused`.

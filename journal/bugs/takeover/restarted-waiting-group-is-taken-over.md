@@ -10,4 +10,4 @@
 
 **Cost.** None is known.
 
-**Test.** `storage-restarted-waiting-group-is-taken-over`.
+**Test.** `takeover-restarted-waiting-group-is-taken-over`.

@@ -14,4 +14,4 @@ The exporter's periodic scan reads the register of each arriving account, whose 
 
 ## Tests
 
-The script `core-waiting-move-blocks-takeover`.
+The script `takeover-waiting-move-blocks-takeover`.

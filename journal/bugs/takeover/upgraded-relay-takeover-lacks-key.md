@@ -10,4 +10,4 @@
 
 **Cost.** None is known.
 
-**Test.** `operator-upgraded-relay-takeover-lacks-key`.
+**Test.** `takeover-upgraded-relay-takeover-lacks-key`.
