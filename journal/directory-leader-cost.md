@@ -1,6 +1,6 @@
 # The directory leader's cost
 
-**Problem.** Issue 47 requires 100,000 registrations a second on an 8-core leader, and 2 cores for the renewals and feeds of 4,000 relays.
+**Problem.** The targets are 100,000 registrations a second on an 8-core leader, and 2 cores for the renewals and feeds of 4,000 relays.
 `directory_load` now prints the leader's CPU time. At ae6e30d, in single runs on an overloaded machine:
 
 | Batch size | Leader CPU per registration |

@@ -122,11 +122,15 @@ def test_dashboard_and_metrics_report_a_full_mirror(federation, page):
     expect(page.locator("#state")).to_have_text("serving")
     # The relay cannot change to the directory's mirror.
     federation.directory_process.send_signal(signal.SIGSTOP)
-    send = ["--profile=sender", "send", recipient, "--lines", "--timeout=5s"]
-    federation.run_vireo(*send, stdin=f"{'x' * 200_000}\n" * 80, check=False)
+    # A checkpoint frees some room, so the mirror stays full only while messages wait.
+    path = federation.directory / "messages.txt"
+    path.write_text(f"{'x' * 200_000}\n" * 80)
+    with path.open() as lines:
+        send = ["--profile=sender", "send", recipient, "--lines", "--timeout=5m"]
+        federation.start_process(BINARY, *send, stdin=lines)
     expect(page.get_by_role("alert")).to_contain_text("the mirror is at its quota")
     expect(page.locator("#state")).to_have_text("unavailable")
-    assert "\nvireo_mirror_quota_used_ratio 1.0\n" in fetch_metrics(relay.config_path)
+    wait_until(lambda: "\nvireo_mirror_quota_used_ratio 1.0\n" in fetch_metrics(relay.config_path))
 
 
 def test_dashboard_warns_that_a_drained_relay_is_needed_and_stays_closed(federation, page):
