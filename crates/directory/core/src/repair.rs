@@ -1,4 +1,4 @@
-//! Repairs a directory that has lost decisions. `docs/directory-repair.md` has the rules.
+//! Repairs a directory that has lost decisions. `docs/directory-repair-rules.md` has the rules.
 
 use std::collections::BTreeSet;
 use std::time::Duration;

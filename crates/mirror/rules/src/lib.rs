@@ -1,7 +1,7 @@
 //! The rules of mirroring, as state machines without I/O, clocks or randomness.
 //!
 //! The directory runs [`apply_operation`], a mirror runs [`Mirror`], and a relay runs a [`Startup`]
-//! and then a [`Source`]. `docs/mirrors.md` states the rules, and `vireo-sim` checks them.
+//! and then a [`Source`]. `docs/mirror-rules.md` states the rules, and `vireo-sim` checks them.
 
 mod catalog;
 mod cipher;

@@ -249,7 +249,7 @@ fn describe_copy_loss(dependents: &[RelayId]) -> String {
     format!(
         "this relay is still a mirror or the exporter of {}, and may hold the only copy of the messages there. \
          Run this relay until each has another mirror or its takeover is complete; if it does not \
-         start, see docs/mirrors.md. Only if those copies are lost, or each relay reports \
+         start, see docs/restore.md. Only if those copies are lost, or each relay reports \
          `protected` by other mirrors, repeat this \
          command with --discard-copy-of {}",
         join_relay_ids(dependents, " and "),
