@@ -30,3 +30,6 @@ and would then take the new record with that index for a duplicate. The new proc
 
 **Route cache.** A copy is treated as the cache of a paused process: the change feed since its sequence number is applied before any route counts as confirmed.
 In the replicated store, each copy of a large cache (140 MB) would have gone through the log and to the mirrors, so it is a plain file, and followers fetch it from the leader.
+
+**A read-only mirror.** Storing each seal broke the restore from a read-only volume, which `mirror-read-only` showed. Such a mirror now answers the seal without
+storing it. That removes the first veto, as a reverted disk does, and leaves the third. Refusing the seal would keep the only copy from its relay.

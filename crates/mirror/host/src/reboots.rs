@@ -1,6 +1,7 @@
 //! A mirror's part in a reboot, its own or its source's, while the directory does not answer.
 //! See `docs/restarts.md`.
 
+use std::io::ErrorKind;
 use std::path::{Path, PathBuf};
 
 use vireo_mirror_rules::{Cipher, Mirror};
@@ -45,7 +46,12 @@ impl Service {
         if self.unsealed_file.borrow().content.as_ref().is_some_and(is_current) {
             return Ok(());
         }
-        self.write_unsealed_file()
+        match self.write_unsealed_file() {
+            // A restore must work from such a volume. The file is then as old as on a reverted disk,
+            // which the writer's witnesses expose.
+            Err(StoreError::Io { kind: ErrorKind::ReadOnlyFilesystem, .. }) => Ok(()),
+            result => result,
+        }
     }
 
     pub fn store_note(
