@@ -16,6 +16,7 @@ time; [docs/](../docs/) describes the current one.
 
 - [Fault injection on real processes](fault-injection.md)
 - [The load driver](load-driver.md)
+- [CI as a graph of steps](parallel-ci.md)
 - [Simulation and model checking](simulation.md)
 
 ## Mirrors and takeover
@@ -51,6 +52,7 @@ time; [docs/](../docs/) describes the current one.
 - [Compact records](storage-records.md)
 - [Storage speed, change by change](storage-speed.md)
 - [A write-back store](storage-write-back.md)
+- [Several syncs in flight](syncs-in-flight.md)
 
 ## Directory and leases
 
@@ -70,10 +72,14 @@ time; [docs/](../docs/) describes the current one.
 - [The client's layers](client-layers.md)
 - [Client: retries, profile and speed](client.md)
 - [Order, statuses and copies of sent messages](conversations.md)
+- [Saving a message and its copy, both or neither](early-copies.md)
+- [Edits, deletions and disappearing messages](edits-and-deletions.md)
 - [Encryption: stale device lists, long gaps and first contact](encryption.md)
+- [Ephemeral messages](ephemeral-messages.md)
 - [Groups: membership and keys](groups.md)
 - [The speed of the library, the CLI and the Python package](library-speed.md)
 - [Read receipts, and what a restored profile may fetch](read-receipts.md)
+- [Retries in long outages](retries-in-long-outages.md)
 - [Repairing sessions](session-repair.md)
 - [One record of an account's settings: a design, not built](settings-record.md)
 
@@ -97,26 +103,20 @@ time; [docs/](../docs/) describes the current one.
 - [Damage in the core](damage.md)
 - [Fewer row reads for each message](decoded-accounts.md)
 - [Device connections](device-connections.md)
-- [Saving a message and its copy, both or neither](early-copies.md)
-- [Edits, deletions and disappearing messages](edits-and-deletions.md)
-- [Ephemeral messages](ephemeral-messages.md)
 - [An event loop for each partition](event-loop.md)
 - [Accounts take turns in deliveries](fair-deliveries.md)
 - [A congested link](link-congestion.md)
 - [Even waits in a burst](overload-admission.md)
 - [The tail under overload](overload-tail.md)
-- [CI as a graph of steps](parallel-ci.md)
 - [Timeouts that follow progress](progress-timeouts.md)
 - [One thread for a quiet relay](quiet-relays.md)
 - [Reconnect storms](reconnect-storms.md)
 - [Windows, overload and memory in the relay's runtime](relay-runtime.md)
 - [Repeatable handlers](repeatable-handlers.md)
 - [Restart storm](restart-storm.md)
-- [Retries in long outages](retries-in-long-outages.md)
 - [Notifications share a write](session-notifications.md)
 - [Device connections on slow links](slow-device-links.md)
 - [A flow's stored destination](stored-destinations.md)
-- [Several syncs in flight](syncs-in-flight.md)
 - [Trimming without bodies, and the pace of timers](trimming.md)
 
 ## Bugs
