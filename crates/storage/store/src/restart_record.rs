@@ -16,9 +16,12 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
-/// The writer of one record. Without a memory file system it stores nothing.
+/// The writer of one record. On a file system that it does not accept, it stores and reads nothing.
 pub struct RestartRecord<T> {
     name: String,
+    /// A test replaces it with a directory on a disk.
+    mount_path: &'static str,
+    requires_tmpfs: bool,
     /// Created by the first write, so that the previous value stays until then.
     file: Option<io::Result<File>>,
     value_type: PhantomData<fn(T)>,
@@ -26,21 +29,40 @@ pub struct RestartRecord<T> {
 
 impl<T: Serialize + DeserializeOwned> RestartRecord<T> {
     /// `name` is unique among this user's nodes. A change of the encoding of `T` needs a new one.
+    /// The record requires tmpfs: a restored disk snapshot would bring back an outdated value.
     pub fn new(name: String) -> Self {
         static CLEANUP: Once = Once::new();
         CLEANUP.call_once(|| _ = remove_abandoned_files("", SCAN_INTERVAL, RETENTION));
-        Self { name, file: None, value_type: PhantomData }
+        Self::from_name(name, true)
+    }
+
+    /// Like [`Self::new`], for a value that can only refuse a start, never permit one. An outdated
+    /// value is then as safe as none, so the record accepts any file system.
+    pub fn new_refusal_only(name: String) -> Self {
+        Self { requires_tmpfs: false, ..Self::new(name) }
+    }
+
+    fn from_name(name: String, requires_tmpfs: bool) -> Self {
+        let mount_path = MEMORY_FILE_SYSTEM;
+        Self { name, mount_path, requires_tmpfs, file: None, value_type: PhantomData }
+    }
+
+    fn resolve_path(&self) -> io::Result<PathBuf> {
+        if self.requires_tmpfs {
+            check_memory_file_system(self.mount_path)?;
+        }
+        Ok(open_directory(self.mount_path)?.join(&self.name))
     }
 
     /// Returns the last value that any process has stored.
     pub fn read_value(&self) -> Option<(RecordTime, T)> {
-        decode_value(&fs::read(open_directory().ok()?.join(&self.name)).ok()?)
+        decode_value(&fs::read(self.resolve_path().ok()?).ok()?)
     }
 
     /// Removes the value of an owner that has ended, and returns it unless it is older than `max_age`.
     /// At most one caller gets each value.
     pub fn take_value(&self, max_age: Duration) -> Option<T> {
-        let path = open_directory().ok()?.join(&self.name);
+        let path = self.resolve_path().ok()?;
         let mut file = File::options().read(true).write(true).open(path).ok()?;
         file.try_lock().ok()?;
         let mut content = Vec::new();
@@ -51,12 +73,12 @@ impl<T: Serialize + DeserializeOwned> RestartRecord<T> {
 
     /// Replaces the value. After the first call, the writes of any earlier owner have no effect.
     pub fn store_value(&mut self, value: &T) {
-        let file = self.file.get_or_insert_with(|| {
-            create_file(&self.name).inspect_err(
+        if self.file.is_none() {
+            self.file = Some(self.resolve_path().and_then(create_file).inspect_err(
                 |error| tracing::info!(%error, "cannot keep a restart record in {MEMORY_FILE_SYSTEM}"),
-            )
-        });
-        if let Ok(file) = file
+            ));
+        }
+        if let Some(Ok(file)) = &self.file
             && file.write_all_at(&encode_value(value), 0).is_err()
         {
             // An outdated value would certify an old disk, so the caller must not continue.
@@ -92,7 +114,7 @@ pub fn read_uptime_ms() -> u64 {
 
 /// Removes the records whose names end with `suffix`, as a reboot does.
 pub fn remove_restart_records(suffix: &str) -> io::Result<()> {
-    for entry in fs::read_dir(open_directory()?)? {
+    for entry in fs::read_dir(open_directory(MEMORY_FILE_SYSTEM)?)? {
         let entry = entry?;
         if entry.file_name().to_string_lossy().ends_with(suffix)
             && let Err(error) = fs::remove_file(entry.path())
@@ -124,8 +146,7 @@ fn compute_checksum(content: &[u8]) -> u64 {
     xxh3_64_with_seed(content, BOOT_SEED.unwrap_or(0))
 }
 
-fn create_file(name: &str) -> io::Result<File> {
-    let path = open_directory()?.join(name);
+fn create_file(path: PathBuf) -> io::Result<File> {
     // If the file remains, its creation fails.
     _ = fs::remove_file(&path);
     let file = File::create_new(path)?;
@@ -134,12 +155,13 @@ fn create_file(name: &str) -> io::Result<File> {
 }
 
 /// Any user can create the directory first, so its owner and mode are checked.
-fn open_directory() -> io::Result<PathBuf> {
+fn open_directory(mount_path: &str) -> io::Result<PathBuf> {
+    // Without a boot id, only the file system's type shows that a reboot removes the records.
     if BOOT_SEED.is_none() {
-        check_memory_file_system(MEMORY_FILE_SYSTEM)?;
+        check_memory_file_system(mount_path)?;
     }
     let user_id = rustix::process::geteuid().as_raw();
-    let directory = Path::new(MEMORY_FILE_SYSTEM).join(format!("vireo-records-{user_id}"));
+    let directory = Path::new(mount_path).join(format!("vireo-records-{user_id}"));
     match DirBuilder::new().mode(0o700).create(&directory) {
         Err(error) if error.kind() != io::ErrorKind::AlreadyExists => return Err(error),
         _ => {}
@@ -159,7 +181,6 @@ fn open_directory() -> io::Result<PathBuf> {
 static BOOT_SEED: LazyLock<Option<u64>> =
     LazyLock::new(|| Some(xxh3_64(&fs::read("/proc/sys/kernel/random/boot_id").ok()?)));
 
-/// Without a boot id, only the file system's type shows that a reboot removes the records.
 fn check_memory_file_system(path: &str) -> io::Result<()> {
     const TMPFS_MAGIC: u32 = 0x0102_1994;
     match rustix::fs::statfs(path)?.f_type as u32 {
@@ -178,17 +199,15 @@ fn remove_abandoned_files(
     retention: Duration,
 ) -> io::Result<()> {
     // `RestartRecord::new` calls this function within its `Once`, so a second call would deadlock.
-    let mut last_scan = RestartRecord::<()> {
-        name: format!("last-scan{suffix}"),
-        file: None,
-        value_type: PhantomData,
-    };
+    let mut last_scan = RestartRecord::<()>::from_name(format!("last-scan{suffix}"), false);
     if last_scan.read_value().is_some_and(|(time, ())| time.measure_age() < scan_interval) {
         return Ok(());
     }
     last_scan.store_value(&());
     let uptime_ms = RecordTime::read_clocks().0[0];
-    for path in fs::read_dir(open_directory()?)?.flatten().map(|entry| entry.path()) {
+    for path in
+        fs::read_dir(open_directory(MEMORY_FILE_SYSTEM)?)?.flatten().map(|entry| entry.path())
+    {
         if path.to_string_lossy().ends_with(suffix)
             && let Ok(content) = fs::read(&path)
             && let Ok((_, time)) = postcard::from_bytes::<([u8; 8], RecordTime)>(&content)
@@ -244,6 +263,23 @@ mod tests {
         assert!(
             check_memory_file_system("/proc").unwrap_err().to_string().contains("expected tmpfs")
         );
+    }
+
+    #[test]
+    fn only_a_refusal_only_record_is_read_from_a_disk() {
+        let directory = tempfile::tempdir_in("/var/tmp").unwrap();
+        let mount_path: &str = directory.path().to_str().unwrap().to_owned().leak();
+        check_memory_file_system(mount_path).expect_err("/var/tmp must be on a disk");
+        let mut refusal_only =
+            RestartRecord { mount_path, ..RestartRecord::new_refusal_only("test".into()) };
+        refusal_only.store_value(&1_u8);
+        refusal_only.file.take().unwrap().unwrap().unlock().unwrap();
+
+        let mut record = RestartRecord::<u8> { mount_path, ..RestartRecord::new("test".into()) };
+        assert!(record.read_value().is_none());
+        assert_eq!(record.take_value(Duration::MAX), None);
+        record.store_value(&2);
+        assert_eq!(refusal_only.read_value().unwrap().1, 1);
     }
 
     #[test]

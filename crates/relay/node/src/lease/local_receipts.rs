@@ -50,7 +50,8 @@ impl Lease {
     /// It belongs to the node, because a record has one writer and nodes may share a machine.
     fn open_follower_record(&self) -> RestartRecord<LocalReceipt> {
         let Shared { host, node_address, .. } = &*self.0;
-        RestartRecord::new(format!("applied-{node_address}-{}", host.key.to_id::<RelayId>()))
+        let relay = host.key.to_id::<RelayId>();
+        RestartRecord::new_refusal_only(format!("applied-{node_address}-{relay}"))
     }
 }
 
@@ -66,5 +67,5 @@ pub fn is_store_current(source: &mut impl RowSource, stored: &Receipt) -> Result
 }
 
 fn open_leader_record(relay: RelayId) -> RestartRecord<LocalReceipt> {
-    RestartRecord::new(format!("receipt-{relay}"))
+    RestartRecord::new_refusal_only(format!("receipt-{relay}"))
 }
