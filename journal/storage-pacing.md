@@ -14,7 +14,10 @@ After each millisecond of CPU time, a thread sleeps so that all together take 15
 | Work | Pauses end when |
 |---|---|
 | Checkpoint | The next one is three quarters due, or a caller waits for one |
-| Compaction | Level 0 has four runs more than its threshold, or the disk is nearly full |
+| Compaction | Level 0 has four runs more than its threshold, the disk is nearly full, or a sweep is requested or has been due for 10 s |
 | Refresh of a mirror's copy | Its log exceeds the limit by a fifth, or the mirror is short of room. A first copy never pauses |
+
+A sweep starts only when no compaction is due, and under sustained commits a paced one can always be due. The first version checked the free space only before a sweep, so it could miss both.
+Each checkpoint now checks these conditions too, which also ends the pauses of a running merge. The 10 s are not tuned; without a delay nothing would pause, because a sweep is due nearly always.
 
 Nothing pauses unless a writer has committed within 50 ms, so followers, restores and idle relays run at full speed.

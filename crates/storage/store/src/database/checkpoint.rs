@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use vireo_state::Keyspace;
 
+use super::compaction::raise_urgency;
 use super::shared::ActiveSizes;
 use super::{Database, Shared};
 use crate::{Pacer, StoreError};
@@ -61,6 +62,8 @@ fn write_next_checkpoint(shared: &Shared) -> Result<(), StoreError> {
     let _checkpoint_guard = shared.checkpoint_lock.lock();
     // A later checkpoint would omit the rows that a failed one has left frozen.
     shared.check_failure()?;
+    // A compaction thread cannot do this during a merge.
+    raise_urgency(shared, &Keyspace::ALL);
     wait_for_compaction(shared);
     flush_memtable(shared).map_err(|error| shared.fail(error))
 }

@@ -54,6 +54,8 @@ pub(super) struct Progress {
     pub urgent_checkpoint_count: usize,
     /// For each keyspace, whether [`crate::Database::request_sweep`] follows its last sweep.
     pub sweep_requests: [bool; Keyspace::ALL.len()],
+    /// For each keyspace, when its compactions stop pausing if its next sweep has not started.
+    pub sweep_deadlines: [Option<Instant>; Keyspace::ALL.len()],
     /// When a write last failed for lack of disk space.
     disk_full_at: Option<Instant>,
 }

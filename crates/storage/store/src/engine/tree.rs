@@ -212,9 +212,14 @@ impl Tree {
             && self.classify_result(self.purge_files(cutoff).map(|()| true))?)
     }
 
-    /// Sets whether the next compactions run without pauses.
+    /// Sets whether the current and the next compactions run without pauses.
     pub fn set_urgent(&self, is_urgent: bool) {
         self.relocator.lag.is_urgent.store(is_urgent, Ordering::Relaxed);
+    }
+
+    #[cfg(test)]
+    pub fn is_urgent(&self) -> bool {
+        self.relocator.lag.is_urgent.load(Ordering::Relaxed)
     }
 
     pub(super) fn cancel_compactions(&self) {
