@@ -146,18 +146,26 @@ fn rebuild_if_needed(connection: &Connection, path: &Path, is_needed: bool) -> R
 fn rebuild_database(connection: &Connection, path: &Path, copy_path: &Path) -> Result<()> {
     create_private_file(copy_path)
         .map_err(|error| Error::Profile(format!("cannot create {copy_path:?}: {error}")))?;
-    let get_data_version =
-        || connection.pragma_query_value(None, "data_version", |row| row.get::<_, i64>(0));
-    connection.execute_batch("PRAGMA auto_vacuum = INCREMENTAL")?;
-    let copied_version = get_data_version()?;
-    connection
-        .execute("VACUUM INTO CAST(? AS TEXT)", [copy_path.as_os_str().as_encoded_bytes()])?;
-    // Without the log, no other process has opened the profile, and the write lock would block the check.
-    let is_shared = has_write_ahead_log(connection)?;
-    let (copy, mut destination) = (Connection::open(copy_path)?, open_connection(path)?);
+    let mut destination = open_connection(path)?;
+    let has_log = has_write_ahead_log(connection)?;
+    if !has_log {
+        // Without the log, the backup's write lock would block the check of `data_version`. So
+        // `destination` excludes other processes from here until it is closed. The mode is set second:
+        // in it, `BEGIN` would keep its shared lock while it waits, and deadlock with a writer.
+        destination.execute_batch("BEGIN EXCLUSIVE; PRAGMA locking_mode = EXCLUSIVE; COMMIT")?;
+    }
+    let source = if has_log { connection } else { &destination };
+    let get_data_version = |database: &Connection| {
+        database.pragma_query_value(None, "data_version", |row| row.get::<_, i64>(0))
+    };
+    source.execute_batch("PRAGMA auto_vacuum = INCREMENTAL")?;
+    let copied_version = get_data_version(source)?;
+    source.execute("VACUUM INTO CAST(? AS TEXT)", [copy_path.as_os_str().as_encoded_bytes()])?;
+    let copy = Connection::open(copy_path)?;
     let backup = Backup::new(&copy, &mut destination)?;
     // The first step takes the write lock, and the last one commits.
-    if backup.step(1)? == StepResult::More && (!is_shared || get_data_version()? == copied_version)
+    if backup.step(1)? == StepResult::More
+        && (!has_log || get_data_version(connection)? == copied_version)
     {
         backup.step(-1)?;
     }
@@ -198,6 +206,36 @@ mod tests {
     fn has_plaintext(directory: &Path) -> bool {
         let log = std::fs::read(directory.join("profile.sqlite-wal")).unwrap();
         log.windows(9).any(|window| window == b"plaintext")
+    }
+
+    #[tokio::test]
+    async fn rebuild_of_a_vacuumed_copy_keeps_the_commits_of_another_connection() {
+        let [original, copy] = [(); 2].map(|()| tempfile::tempdir().unwrap());
+        let path = copy.path().join("profile.sqlite");
+        drop(Profile::open(original.path(), true).await.unwrap());
+        let database = Connection::open(original.path().join("profile.sqlite")).unwrap();
+        database.execute("INSERT INTO history VALUES (1, 1, zeroblob(4000000))", []).unwrap();
+        database.execute("VACUUM INTO ?", [path.to_str()]).unwrap();
+
+        let connection = open_connection(&path).unwrap();
+        let writer = open_connection(&path).unwrap();
+        writer.execute_batch("PRAGMA synchronous = OFF").unwrap();
+        let commit_count = std::thread::scope(|scope| {
+            let rebuild = scope.spawn({
+                let path = &path;
+                move || rebuild_vacuumed_copy(&connection, path).unwrap()
+            });
+            let mut commit_count = 0;
+            while !rebuild.is_finished() {
+                writer.execute("INSERT INTO history VALUES (2, ?, '')", [commit_count]).unwrap();
+                commit_count += 1;
+                std::thread::sleep(Duration::from_millis(1));
+            }
+            commit_count
+        });
+        let row_count = writer.query_row("SELECT count(*) FROM history", [], |row| row.get(0));
+        assert_eq!(row_count, Ok(commit_count + 1));
+        assert_eq!(std::fs::read_dir(copy.path()).unwrap().count(), 1);
     }
 
     #[tokio::test]
