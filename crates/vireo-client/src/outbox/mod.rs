@@ -153,7 +153,9 @@ pub(crate) async fn run_outbox(
             outbox.handle_completion(completion);
         }
         login_status = state.borrow().get_login_status();
-        if !requests.is_empty() && login_status == Ok(false) {
+        // A stalled connection keeps its login, and a message that waits for keys causes no submit.
+        let may_be_stalled = login_status == Ok(true) && state.borrow().last_error.is_some();
+        if !requests.is_empty() && (login_status == Ok(false) || may_be_stalled) {
             outbox.context.session.retry_now();
         }
         if let Err(error) = outbox.commit_batch(requests).await {

@@ -155,6 +155,7 @@ impl DeviceSession {
             device_key,
             state: state_sender,
             retry_requested: Notify::new(),
+            request_count: Default::default(),
             timer: create_timer(federation.options()),
         };
         let driver =
@@ -247,7 +248,7 @@ impl DeviceSession {
         self.send_command(Command::UpdateRoute(Box::new(route)));
     }
 
-    /// Ends the long retry delays of a long outage, as each new request does. Call it when the
+    /// Ends the long retry delays of a long outage, as each new message does. Call it when the
     /// device's network returns.
     pub fn retry_now(&self) {
         self.send_command(Command::RetryNow);

@@ -1,6 +1,7 @@
 //! Finding an account's home and logging in to it.
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use tokio::sync::{Notify, watch};
@@ -28,8 +29,11 @@ pub(super) struct Connector {
     pub account: AccountId,
     pub device_key: SecretKey,
     pub state: watch::Sender<SessionState>,
-    /// Notified by a new request, which ends the long delays of a long outage.
+    /// Notified by a submit, a call or `retry_now`, which shortens the current delay of a long outage.
     pub retry_requested: Notify,
+    /// Counts submits and `retry_now`, which also restart the growth of the delays. Calls are
+    /// excluded, because background tasks repeat them.
+    pub request_count: AtomicU64,
     pub timer: InitialTimer,
 }
 
@@ -84,6 +88,7 @@ impl Connector {
         let started_at = Instant::now();
         let mut state = self.state.subscribe();
         let mut failure_count = 0;
+        let mut has_new_request = self.track_requests();
         loop {
             let home = state.borrow().home;
             let attempt = async {
@@ -99,6 +104,9 @@ impl Connector {
                     Err(error) => error,
                 };
                 self.handle_error(&error).await;
+                if has_new_request() {
+                    failure_count = SHORT_OUTAGE_FAILURE_COUNT.min(failure_count);
+                }
                 let mut delay =
                     self.federation.options().compute_retry_delay(failure_count, &error);
                 if self.is_home_replicated() && started_at.elapsed() < FAILOVER_PERIOD {
@@ -124,6 +132,15 @@ impl Connector {
         }
     }
 
+    /// Returns a function that returns whether `request_count` has changed since its last call.
+    pub fn track_requests(&self) -> impl FnMut() -> bool {
+        let mut last_count = self.request_count.load(Ordering::Relaxed);
+        move || {
+            let count = self.request_count.load(Ordering::Relaxed);
+            std::mem::replace(&mut last_count, count) != count
+        }
+    }
+
     /// Waits for `delay`, or after a new request for as long as in a short outage.
     pub async fn wait_for_retry(&self, delay: Duration, error: &Error) {
         let options = self.federation.options();
@@ -143,7 +160,11 @@ impl Connector {
     /// Looks up the route and the home's addresses, with backoff, until `is_done` holds.
     pub async fn poll_directory(&self, is_done: impl Fn() -> bool) {
         let mut lookup_count = 0;
+        let mut has_new_request = self.track_requests();
         while !is_done() {
+            if has_new_request() {
+                lookup_count = SHORT_OUTAGE_LOOKUP_COUNT.min(lookup_count);
+            }
             let delay =
                 LOOKUP_BACKOFF.compute_jittered_delay(lookup_count, Jitter::Half, rand::random());
             let excess_count = lookup_count.saturating_sub(SHORT_OUTAGE_LOOKUP_COUNT);
@@ -296,3 +317,84 @@ const FAILOVER_RETRY_DELAY: Duration = Duration::from_millis(200);
 const LOOKUP_BACKOFF: Backoff = Backoff::new(Duration::from_secs(1), Duration::from_secs(8));
 /// About a minute.
 const SHORT_OUTAGE_LOOKUP_COUNT: u32 = 12;
+
+#[cfg(test)]
+mod tests {
+    use std::cell::RefCell;
+
+    use vireo_protocol::FederationInfo;
+
+    use super::*;
+    use crate::session::federation::create_timer;
+    use crate::session::{DeviceConfig, DeviceSession, SessionOptions};
+
+    const HOUR: Duration = Duration::from_hours(1);
+
+    /// Neither the home nor the directory has an address, so every attempt fails.
+    fn start_session() -> (Federation, DeviceSession) {
+        let key = SecretKey::generate();
+        let info = FederationInfo {
+            id: key.to_id(),
+            delivery_window_ms: 1,
+            directory_addresses: Vec::new(),
+        };
+        let federation = Federation::new(info, SessionOptions::default());
+        let config = DeviceConfig::new(key.to_id(), key, RelayId([1; 32]), 1);
+        let session = DeviceSession::start(&federation, config);
+        (federation, session)
+    }
+
+    async fn count_failed_logins(session: &DeviceSession, duration: Duration) -> u32 {
+        let (mut state, deadline) = (session.state().clone(), Instant::now() + duration);
+        state.mark_unchanged();
+        let mut failure_count = 0;
+        while tokio::time::timeout_at(deadline, state.changed()).await.is_ok() {
+            failure_count += 1;
+        }
+        failure_count
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn retry_now_restarts_the_login_backoff_and_a_call_does_not() {
+        let (_, session) = start_session();
+        sleep(6 * HOUR).await;
+        let _ = timeout(Duration::from_millis(1), session.get_account()).await;
+        let failure_count = count_failed_logins(&session, HOUR).await;
+        assert!(failure_count < 20, "{failure_count} logins after a call");
+        session.retry_now();
+        let failure_count = count_failed_logins(&session, HOUR / 12).await;
+        assert!(failure_count > 10, "{failure_count} logins after retry_now");
+        sleep(6 * HOUR).await;
+        let failure_count = count_failed_logins(&session, HOUR).await;
+        assert!(failure_count < 20, "{failure_count} logins without a request");
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn request_between_two_delays_restarts_the_lookup_backoff() {
+        let (federation, session) = start_session();
+        let device_key = SecretKey::generate();
+        let connector = Connector {
+            timer: create_timer(federation.options()),
+            federation,
+            account: device_key.to_id(),
+            device_key,
+            state: watch::Sender::new(session.state().borrow().clone()),
+            retry_requested: Notify::new(),
+            request_count: AtomicU64::new(0),
+        };
+        let lookup_times = RefCell::new(Vec::new());
+        let poll = connector.poll_directory(|| {
+            let mut times = lookup_times.borrow_mut();
+            if times.len() == 100 {
+                connector.request_count.fetch_add(1, Ordering::Relaxed);
+            }
+            times.push(Instant::now());
+            times.len() > 200
+        });
+        poll.await;
+        let times = lookup_times.into_inner();
+        assert!(times[100] - times[90] > 3 * HOUR);
+        assert!(times[110] - times[100] < HOUR / 6, "{:?}", times[110] - times[100]);
+        assert!(times[200] - times[190] > 3 * HOUR);
+    }
+}

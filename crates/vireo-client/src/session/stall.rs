@@ -74,7 +74,11 @@ impl Connector {
         mut answers_pings: watch::Receiver<bool>,
     ) -> Result<NodeConnection> {
         let (mut failure_count, mut min_delay) = (0, Duration::ZERO);
+        let mut has_new_request = self.track_requests();
         loop {
+            if has_new_request() {
+                failure_count = MAX_URGENT_FAILURE_COUNT.min(failure_count);
+            }
             let (started_at, random) = (Instant::now(), rand::random());
             loop {
                 // A relay that answers pings is overloaded, and would be no faster on another

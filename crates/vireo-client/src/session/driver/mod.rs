@@ -4,6 +4,7 @@ mod event_loop;
 mod reconnection;
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use tokio::sync::{broadcast, mpsc};
@@ -86,6 +87,9 @@ impl Driver {
     }
 
     fn handle_command(&mut self, command: Command) {
+        if matches!(command, Command::Submit(_) | Command::RetryNow) {
+            self.connector.request_count.fetch_add(1, Ordering::Relaxed);
+        }
         if matches!(command, Command::Submit(_) | Command::Call(..) | Command::RetryNow) {
             self.connector.retry_requested.notify_waiters();
         }
