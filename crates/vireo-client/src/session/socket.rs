@@ -67,13 +67,18 @@ pub(super) enum SocketEvent {
 }
 
 impl SocketEvent {
-    /// Returns whether the event shows that the relay serves. A receipt also precedes a pong.
+    /// Returns whether the event shows that the relay serves. A receipt also precedes a pong, and a
+    /// relay forwards ephemeral messages without a commit.
     pub fn is_progress(&self) -> bool {
         !matches!(
             self,
             Self::Ping
                 | Self::Pong
-                | Self::Frame(RelayFrame::Receipt(_) | RelayFrame::RecipientHome { .. })
+                | Self::Frame(
+                    RelayFrame::Receipt(_)
+                        | RelayFrame::RecipientHome { .. }
+                        | RelayFrame::Ephemeral(_)
+                )
         )
     }
 }
@@ -265,4 +270,20 @@ impl Socket {
 
 fn convert_socket_error(error: tungstenite::Error) -> Error {
     Error::Unreachable(format!("the connection to the relay failed: {error}"))
+}
+
+#[cfg(test)]
+mod tests {
+    use vireo_protocol::{Ephemeral, FlowId, SecretKey, Timestamp};
+
+    use super::*;
+
+    #[test]
+    fn ephemeral_message_is_not_progress() {
+        let key = SecretKey::generate();
+        let flow = FlowId { sender: key.to_id(), device: key.to_id(), recipient: key.to_id() };
+        let message = Ephemeral { flow, sent_at: Timestamp(1), ciphertext: vec![0].into() };
+        let frame = RelayFrame::Ephemeral(Box::new(key.sign(key.to_id(), message)));
+        assert!(!SocketEvent::Frame(frame).is_progress());
+    }
 }
