@@ -1,9 +1,9 @@
 //! The calls for ephemeral messages, such as typing indicators. No profile and no relay stores them.
 
+use std::collections::{HashSet, VecDeque};
 use std::time::Duration;
 
 use bytes::Bytes;
-use quick_cache::unsync::Cache;
 use tokio::sync::broadcast::{self, error::RecvError};
 use tokio::time::{Instant, timeout};
 use vireo_protocol::limits::MAX_CLOCK_SKEW;
@@ -34,7 +34,30 @@ pub struct EphemeralStream {
     client: Client,
     messages: broadcast::Receiver<Signed<Ephemeral>>,
     /// The digests of recent messages, which a relay could repeat.
-    shown: Cache<Digest, ()>,
+    shown: RecentDigests,
+}
+
+/// The last `MAX_SHOWN_DIGESTS` inserted digests.
+#[derive(Default)]
+struct RecentDigests {
+    digests: HashSet<Digest>,
+    insertion_order: VecDeque<Digest>,
+}
+
+impl RecentDigests {
+    fn contains(&self, digest: &Digest) -> bool {
+        self.digests.contains(digest)
+    }
+
+    fn insert(&mut self, digest: Digest) {
+        if self.insertion_order.len() == MAX_SHOWN_DIGESTS
+            && let Some(oldest) = self.insertion_order.pop_front()
+        {
+            self.digests.remove(&oldest);
+        }
+        self.digests.insert(digest);
+        self.insertion_order.push_back(digest);
+    }
 }
 
 impl EphemeralStream {
@@ -53,7 +76,7 @@ impl EphemeralStream {
             let (flow, digest) = (message.flow, Digest::compute(&[&message.ciphertext]));
             let now = context.session.wait_for_relay_time().await?;
             if !(now - MAX_AGE..=now + MAX_CLOCK_SKEW).contains(&message.sent_at)
-                || self.shown.contains_key(&digest)
+                || self.shown.contains(&digest)
             {
                 continue;
             }
@@ -63,7 +86,7 @@ impl EphemeralStream {
             if let Some(content) =
                 content.await?.filter(|content| content.len() <= MAX_EPHEMERAL_BYTES)
             {
-                self.shown.insert(digest, ());
+                self.shown.insert(digest);
                 return Ok(EphemeralMessage { sender: flow.sender, device: flow.device, content });
             }
         }
@@ -116,7 +139,7 @@ impl Client {
         });
         let messages = sender.subscribe();
         self.start_inbox();
-        EphemeralStream { client: self.clone(), messages, shown: Cache::new(MAX_SHOWN_DIGESTS) }
+        EphemeralStream { client: self.clone(), messages, shown: RecentDigests::default() }
     }
 
     /// The fetch also corrects the home's route to `account`, which an ephemeral message does not.
@@ -148,3 +171,21 @@ const DEVICE_LIST_LIFETIME: Duration = Duration::from_secs(60);
 const MAX_AGE: Duration = MAX_CLOCK_SKEW.saturating_add(Duration::from_secs(30));
 const MAX_QUEUED_MESSAGES: usize = 256;
 const MAX_SHOWN_DIGESTS: usize = 4096;
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn replay_window_holds_exactly_the_newest_digests() {
+        let digests: Vec<_> = (0..3 * MAX_SHOWN_DIGESTS)
+            .map(|index| Digest::compute(&[&index.to_le_bytes()]))
+            .collect();
+        let mut shown = RecentDigests::default();
+        digests.iter().for_each(|digest| shown.insert(*digest));
+        let (oldest, newest) = digests.split_at(2 * MAX_SHOWN_DIGESTS);
+        let counts = [oldest, newest]
+            .map(|digests| digests.iter().filter(|digest| shown.contains(digest)).count());
+        assert_eq!(counts, [0, MAX_SHOWN_DIGESTS]);
+    }
+}
