@@ -18,7 +18,7 @@ use super::sealer::Sender;
 use crate::Result;
 use crate::payload::{DevicePrefix, get_device_prefix};
 use crate::peer::Recipient;
-use crate::profile::device_lists::{load_own_device_list, load_revocations};
+use crate::profile::device_lists::{is_device_revoked, load_own_device_list};
 
 #[derive(Serialize, Deserialize)]
 struct EphemeralPayload {
@@ -65,7 +65,7 @@ pub(crate) fn open_ephemeral(
     let is_authentic = recipient == own.account
         && list.account == sender
         && list.is_active(device)
-        && !load_revocations(database, sender)?.contains(&device)
+        && !is_device_revoked(database, sender, device)?
         && message.verify(own.federation).is_ok()
         && list.verify(own.federation).is_ok();
     let mut wrapped_keys = payload.wrapped_keys.iter();
@@ -162,5 +162,8 @@ mod tests {
         let list = DeviceList { account: alice.identity.account, version: 2, devices };
         store_device_list(&bob.database, &alice.account_key.sign(FEDERATION, list)).unwrap();
         assert_eq!(open(&bob, &message), None);
+        // Profile format 2 stored revocations only in the list.
+        bob.database.execute("UPDATE device_lists SET revocations = NULL", []).unwrap();
+        assert_eq!(open(&bob, &message), None, "revoked only in the stored list");
     }
 }

@@ -86,6 +86,18 @@ pub(crate) fn load_revocations(database: &Connection, account: AccountId) -> Res
     Ok(database.query_value(sql, [Encoded(account)])?.unwrap_or_default())
 }
 
+/// Also checks the stored list, whose revocations profile format 2 did not record.
+pub(crate) fn is_device_revoked(
+    database: &Connection,
+    account: AccountId,
+    id: DeviceId,
+) -> Result<bool> {
+    let list = load_device_list(database, account)?;
+    let mut listed = list.iter().flat_map(|list| &list.devices);
+    Ok(listed.any(|device| device.id == id && device.revoked)
+        || load_revocations(database, account)?.contains(&id))
+}
+
 pub(crate) fn record_refresh_failure(
     database: &Connection,
     account: AccountId,
