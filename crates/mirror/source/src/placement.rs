@@ -290,11 +290,12 @@ impl Placement {
         }
     }
 
-    /// The log that a new checkpoint would replace counts as room. The relay sends that checkpoint
-    /// before the room ends, and a switch would send the same and more.
-    fn is_nearly_full(&self, offer: &MirrorOffer) -> bool {
+    /// On a working mirror, the log that a new checkpoint would replace counts as room. The relay sends
+    /// that checkpoint before the room ends, and a switch would send the same and more.
+    fn is_nearly_full(&self, offer: &MirrorOffer, is_new: bool) -> bool {
         let checkpoint_bytes = self.store_bytes + self.store_bytes / 4;
-        let log_bytes = offer.stored_bytes.saturating_sub(checkpoint_bytes);
+        let log_bytes =
+            if is_new { 0 } else { offer.stored_bytes.saturating_sub(checkpoint_bytes) };
         let offer = &MirrorOffer {
             stored_bytes: offer.stored_bytes - log_bytes,
             available_bytes: offer.available_bytes.saturating_add(log_bytes),
@@ -324,7 +325,7 @@ impl Placement {
                         && candidate
                             .full_since
                             .is_some_and(|time| time.elapsed() > MAX_FULL_DURATION))
-                    || offer.is_some_and(|offer| self.is_nearly_full(offer)),
+                    || offer.is_some_and(|offer| self.is_nearly_full(offer, is_new)),
                 may_be_on_own_machine: candidate.is_on_own_machine.unwrap_or(is_new),
                 kind: address.kind,
                 distance: (round_trip.as_micros() / NEAR_ROUND_TRIP.as_micros())
@@ -465,6 +466,18 @@ mod tests {
             placement.record_fullness(&current[0], true, Instant::now() - 2 * MAX_FULL_DURATION);
             assert_ne!(placement.select_best(&current, 1), current);
         }
+    }
+
+    #[test]
+    fn relay_does_not_return_to_a_former_mirror_that_its_log_fills() {
+        const GB: u64 = 1_000_000_000;
+        let placement = &mut Placement::new("own:1", &MirrorConfig::default());
+        placement.store_bytes = 5 * GB;
+        add_candidate(placement, MirrorKind::Standalone, "former:1", 1, |offer| {
+            (offer.stored_bytes, offer.available_bytes) = (11 * GB, 3 * GB)
+        });
+        let current = [add_candidate(placement, MirrorKind::Relay, "peer:1", 1, |_| {})];
+        assert_eq!(placement.select_best(&current, 1), current);
     }
 
     #[test]
