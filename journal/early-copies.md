@@ -16,6 +16,9 @@ So a saved message always has a saved copy. The reverse can fail: a device that 
 it as pending, like the sender's own outbox, and as `unknown` once that device is revoked or the window has passed. They must not take the missing failure entry for a
 delivery, so a copy is *unconfirmed* until an outcome or a status follows. A device of ae6e30d lacks that rule; it errs only if it is also offline for the whole window.
 
+A device that learns the delivery of an unconfirmed message tells the others too. Without that, a sender that stopped right after its early copy
+left a device that was offline for the window with `unknown`, although a third device had seen the delivery.
+
 **Details that were not obvious.**
 
 - `after` names one key. A message whose flow has an unanswered message from before the copy needs two, and waits for either answer. Many small batches

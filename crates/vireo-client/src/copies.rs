@@ -94,6 +94,12 @@ pub(crate) fn forget_early_copies(database: &Connection) -> Result<()> {
     database.execute_cached(sql, []).map(drop)
 }
 
+/// Returns whether the account's devices may know only the early copy of `key`.
+pub(crate) fn is_unconfirmed(database: &Connection, key: MessageKey) -> Result<bool> {
+    let sql = "SELECT 1 FROM sent WHERE key = ? AND is_unconfirmed";
+    Ok(database.prepare_cached(sql)?.exists([key.0])?)
+}
+
 /// Returns whether `key` is another device's message that this one knows only from its early copy, and
 /// that the home may yet save.
 pub(crate) fn may_be_saved_later(

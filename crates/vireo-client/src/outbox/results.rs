@@ -9,7 +9,7 @@ use vireo_protocol::{
 
 use super::restore_check::skip_refused_keys;
 use super::transaction::Output;
-use crate::copies::{copy_to_other_devices, may_be_saved_later, queue_copies};
+use crate::copies::{copy_to_other_devices, is_unconfirmed, may_be_saved_later, queue_copies};
 use crate::draft::Saved;
 use crate::payload::notice::Notice;
 use crate::peer::{Peer, Recipient};
@@ -59,8 +59,12 @@ impl<'a> Results<'a> {
         }
     }
 
-    /// Stores the outcome of a saved message. Only the device that has sent it tells the others.
+    /// Stores the outcome of a saved message. The device that has sent it tells the others.
     pub fn store_outcome(&mut self, key: MessageKey, status: MessageStatus) -> Result<()> {
+        // That device may have stopped after the early copy, from which no other can derive a delivery.
+        if status == MessageStatus::Delivered && is_unconfirmed(self.database, key)? {
+            self.changed_keys.entry(key).or_insert(false);
+        }
         // A new home does not know the key of a message that the outbox is about to send again.
         if status == MessageStatus::Unknown
             && (is_unsaved(self.database, key)?
