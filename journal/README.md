@@ -7,6 +7,7 @@ time; [docs/](../docs/) describes the current one.
 
 - [The baseline](baseline.md)
 - [What the fixes after 1b487a5 cost](cost-of-fixes.md)
+- [Where a message's time goes](data-plane.md)
 - [Where the time goes at full size (ae6e30d)](full-size.md)
 - [The large relay's bottleneck](large-relay.md)
 - [Whole builds against earlier releases](release-comparisons.md)
