@@ -84,7 +84,8 @@ pub(crate) fn store_copied_record(
     // A pending message's content is copied before it is saved, and its status alone afterwards.
     let is_early = record.status == SentStatus::Pending && record.content.is_some();
     if has_new_key || !is_early {
-        let sql = "UPDATE sent SET is_unconfirmed = ?1 WHERE key = ?2 AND is_unconfirmed != ?1";
+        let sql = "UPDATE sent SET is_unconfirmed = ?1
+                   WHERE key = ?2 AND is_unconfirmed != ?1 AND device IS NOT NULL";
         database.execute_cached(sql, (is_early, key.0))?;
     }
     raise_status(database, key, record.status)?;
