@@ -179,6 +179,7 @@ impl Service {
         }
         // Verified here too, so that a forged request consumes no invite.
         placement.verify(self.federation)?;
+        let mut lookup_error = None;
         let look_up_route = async {
             match self.directory.look_up_route(route.account).await {
                 // The route only spares the invite, and the directory may decide without showing it.
@@ -187,6 +188,7 @@ impl Service {
                         && invite.is_some()
                         && policy == AdmissionPolicy::Invite =>
                 {
+                    lookup_error = Some(error);
                     Ok(None)
                 }
                 result => result,
@@ -202,7 +204,9 @@ impl Service {
         }
         let detail = match (policy, invite) {
             (AdmissionPolicy::Invite, Some(code)) => {
-                return self.backend.get_invites()?.redeem_code(code, route.account).await;
+                // The unknown route may exempt the account, so the refusal of its code is not final.
+                let result = self.backend.get_invites()?.redeem_code(code, route.account).await;
+                return result.map_err(|error| lookup_error.unwrap_or(error));
             }
             (AdmissionPolicy::Invite, None) => {
                 format!("this relay admits {subject} only with an invite code from its operator")
