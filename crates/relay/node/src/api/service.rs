@@ -206,7 +206,7 @@ impl Service {
             (AdmissionPolicy::Invite, Some(code)) => {
                 // The unknown route may exempt the account, so the refusal of its code is not final.
                 let result = self.backend.get_invites()?.redeem_code(code, route.account).await;
-                return result.map_err(|error| lookup_error.unwrap_or(error));
+                return result.map_err(|error| lookup_error.map_or(error, ApiError::from));
             }
             (AdmissionPolicy::Invite, None) => {
                 format!("this relay admits {subject} only with an invite code from its operator")
