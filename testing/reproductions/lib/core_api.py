@@ -12,7 +12,7 @@ import sys
 import time
 import traceback
 import uuid
-from collections.abc import Awaitable, Callable, Coroutine
+from collections.abc import Awaitable, Callable, Coroutine, Sequence
 from typing import Any, Self
 
 import aiohttp
@@ -174,7 +174,11 @@ class Client:
             return {"code": "connection_error", "detail": repr(error)}
 
     async def create_account(
-        self, relay: Node, device_count: int = 1, slot: int | None = None
+        self,
+        relay: Node,
+        device_count: int = 1,
+        slot: int | None = None,
+        replicas: Sequence[Node] = (),
     ) -> "Account":
         """`slot` fixes the first four bits of the account id, which select its partition."""
         if not self.federation_key:
@@ -184,7 +188,7 @@ class Client:
         account = Account(self, relay, device_count)
         while slot not in (None, account.key.public_key[0] >> 4):
             account = Account(self, relay, device_count)
-        result = await account.place_route(relay, 1, 1, has_initial_state=True)
+        result = await account.place_route(relay, 1, 1, has_initial_state=True, replicas=replicas)
         assert "complete" in result, result
         return account
 
@@ -233,8 +237,12 @@ class Account:
         incarnation: int,
         has_initial_state: bool = False,
         timeout_s: float = 60,
+        replicas: Sequence[Node] = (),
     ) -> Record:
-        """Polls a placement until it is complete, is refused for good, or `timeout_s` has passed."""
+        """Polls a placement until it is complete, is refused for good, or `timeout_s` has passed.
+
+        After `unavailable` it asks one of `replicas`, the nodes of `relay`, whose leader may change.
+        """
         record = {
             "account": self.id,
             "version": version,
@@ -265,6 +273,8 @@ class Account:
             )
             if "complete" in result or not is_retryable or time.monotonic() > deadline:
                 return result
+            if replicas and result.get("code") == "unavailable":
+                relay = random.choice(replicas)
             await asyncio.sleep(0.05)
 
     async def move_to(self, relay: Node) -> None:
