@@ -6,7 +6,7 @@ use vireo_protocol::{Ephemeral, FlowId, Timestamp};
 use super::devices::link_device;
 use super::processes::UserProcess;
 use super::repair::start_conversation;
-use super::{assert_conversation, read_entries};
+use super::{read_entries, read_texts, send_text};
 use crate::support::{TestFederation, apply_timeout};
 
 async fn assert_next_message(stream: &mut EphemeralStream, sender: &Client, expected: &str) {
@@ -23,7 +23,9 @@ async fn connected_devices_get_an_ephemeral_message_unless_its_sender_is_blocked
         federation.create_client("carol", 1),
         link_device(&federation, &bob, "laptop", false)
     );
-    assert_conversation(&alice, &laptop, "linked").await;
+    // A reply would add its copies to the timeline at any later time.
+    send_text(&alice, bob.account(), "linked").await;
+    assert_eq!(read_texts(&laptop).await.last().unwrap(), "linked");
     let (entries, recipient) = (read_entries(&bob).await, bob.account());
     let mut streams = [bob.stream_ephemerals(), laptop.stream_ephemerals()];
     let largest = "x".repeat(MAX_EPHEMERAL_BYTES);
