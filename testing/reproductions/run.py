@@ -55,7 +55,7 @@ def load_expected_exit_codes() -> dict[str, set[int]]:
 
 def classify_script(name: str) -> str:
     """Returns the script's value of `--group`."""
-    if "limit-collapse" in name:
+    if "limit-collapse" in name or name == "library-invalid-device-list-stalls-bot":
         return "congestion"
     source = (SCRIPT_DIRECTORY / name).read_text()
     return "upgrades" if "VIREO_OLD_BIN_DIR" in source or "get_old_binary" in source else "current"
