@@ -39,15 +39,16 @@ select_step() {
   is_selected[$1]=1
   local dependency
   for dependency in ${step_dependencies[$1]}; do
-    select_step "$dependency"
+    [[ $dependency == *+ ]] || select_step "$dependency"
   done
 }
 
 run_step() {
   local name=$1 dependency result=passed TIMEFORMAT='%0R %0U %0S'
   for dependency in ${step_dependencies[$name]}; do
-    until [[ -s $log_directory/$dependency.result ]]; do sleep 0.2; done
-    if [[ $(<"$log_directory/$dependency.result") != passed ]]; then
+    [[ -v is_selected[${dependency%+}] ]] || continue
+    until [[ -s $log_directory/${dependency%+}.result ]]; do sleep 0.2; done
+    if [[ $dependency != *+ && $(<"$log_directory/$dependency.result") != passed ]]; then
       echo "skipped" >"$log_directory/$name.result"
       return
     fi

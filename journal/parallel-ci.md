@@ -6,7 +6,8 @@
 |---|---|---|
 | Steps declare dependencies in `.ci/run`, and 80 lines of shell start them | `make -k -j` | The commands stay in one readable list, and the report has each step's time, CPU time and log. |
 | nextest runs all Rust tests in one pool | `cargo test`, which runs 51 binaries in turn | Only one binary used all cores. |
-| Lints, old releases and `cargo-deny` compile at `nice 19`, each in its own target directory | A barrier between compiling and testing | Cargo locks a target directory. One old release alone is 31 CPU-minutes, and most tests need none. |
+| Four phases: compilation, the Rust tests, the tests that mostly wait, and those that need idle cores | Every step as early as its inputs allow, with compilation at `nice 19` | See below. |
+| Lints, old releases and `cargo-deny` each have a target directory | One directory | Cargo locks it. One old release alone is 31 CPU-minutes. |
 | The scripts that start old releases are a separate step | One pool | The others need not wait for those builds. |
 
 Bash starts a background job with SIGINT ignored, which its children inherit. The steps therefore run under `env --default-signal`.
@@ -14,4 +15,8 @@ The wheel takes 22 CPU-minutes, because maturin builds the binding generator wit
 
 **A wrong guess: longest first, without weights.** The longest tests are also the widest: each crash-point test runs 8 federations, and each move-crash test 2. Starting
 all of them together, on a machine that other work had already loaded to 150, raised the load to 700, and 12 of the first 15 timed out. They now count as 8 and 2 threads, in a group of
-at most 16. The reproductions also use a third of their jobs until the Rust tests have ended.
+at most 16.
+
+**A second wrong guess: overlap everything.** With all steps at once, a run took 13 to 18 minutes at a load of 150, and seven runs in a row failed, each in another test. In one,
+the host withheld 54% of the virtual machine's CPU time, which no `nice` value affects, and `small/faults.toml` could not save three messages within its 15 s window.
+The tests need only 7,500 CPU-seconds, which is 4 minutes of 32 cores, so the overlap gained little.

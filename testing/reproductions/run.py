@@ -10,7 +10,7 @@ import sys
 import tempfile
 import time
 import tomllib
-from concurrent.futures import Future, ThreadPoolExecutor
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 SCRIPT_DIRECTORY = Path(__file__).resolve().parent
@@ -111,9 +111,6 @@ def main() -> None:
         help="only the scripts that start an earlier release, those that need idle cores, or the rest",
     )
     parser.add_argument("--jobs", type=int, default=max(1, len(os.sched_getaffinity(0)) * 3 // 4))
-    parser.add_argument(
-        "--reduce-while", type=Path, help="while this file exists, run a third of the jobs"
-    )
     parser.add_argument("--log-directory", type=Path, default=Path("target/reproductions/logs"))
     arguments = parser.parse_args()
     exit_codes = load_expected_exit_codes()
@@ -123,18 +120,11 @@ def main() -> None:
     if arguments.group:
         names = [name for name in names if classify_script(name) == arguments.group]
     arguments.log_directory.mkdir(parents=True, exist_ok=True)
-    futures: list[Future[str]] = []
     with ThreadPoolExecutor(arguments.jobs) as executor:
-        for name in names:
-            while (
-                arguments.reduce_while
-                and arguments.reduce_while.exists()
-                and 3 * sum(not future.done() for future in futures) >= arguments.jobs
-            ):
-                time.sleep(0.5)
-            futures.append(
-                executor.submit(check_script, name, exit_codes[name], arguments.log_directory)
-            )
+        futures = [
+            executor.submit(check_script, name, exit_codes[name], arguments.log_directory)
+            for name in names
+        ]
     results = [future.result() for future in futures]
     failed_names = [name for name, result in zip(names, results) if result == "FAILED"]
     for name in failed_names:
