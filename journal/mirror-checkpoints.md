@@ -28,3 +28,12 @@ in parallel. Measured with the `install_rate` example, alternately, on a 32-core
 | 600,000 of 1 kB | 308, 300, 244 MB/s; 211 MiB | 549, 631, 505 MB/s; 137 to 141 MiB |
 
 Four threads with runs of 20 MiB reached 433 and 715 MB/s in one run each, but 233 MiB left too little of the 256 MiB for the rest of the process.
+
+## Near the quota
+
+A store of 160 MiB under a quota of 300 is sent about ten times while it grows, and a message waits for up to two passes: 13 s at 31 MB/s. On a shared disk that once exceeded 30 s.
+The first guess, a change of the placement, was wrong: that relay has one mirror. A pass that ended with a full mirror was also followed by a pause of four times its duration, even if new
+messages had filled it. That pause now follows only a pass that has made no room; its share of the 30 s is inferred, not measured.
+
+A mirror's files once exceeded a quota of 4 MiB by 77 KB, just after it had refused a part. The quota counted listed files and running uploads, and an abandoned or trimmed file stayed for up to a second.
+A write that needs their space now removes them first. Counting them in the offer instead would make a relay defer messages after each trim.

@@ -15,8 +15,8 @@ use crate::disk::ignore_full_disk;
 pub(crate) struct DataFiles {
     pub directory: PathBuf,
     pub unsynced_files: HashSet<u64>,
-    /// Files to remove.
-    pub unlisted_files: Vec<u64>,
+    /// The size of each file that awaits its removal.
+    pub unlisted_files: BTreeMap<u64, u64>,
     /// By file and offset: blocks that only the journal holds so far, which bounds their size.
     buffers: BTreeMap<(u64, u64), Vec<u8>>,
 }
@@ -53,7 +53,7 @@ impl DataFiles {
                     for extent in extents {
                         self.buffers.retain(|key, _| key.0 != extent.file);
                         self.unsynced_files.remove(&extent.file);
-                        self.unlisted_files.push(extent.file);
+                        self.unlisted_files.insert(extent.file, extent.byte_count);
                     }
                 }
             }

@@ -31,11 +31,10 @@ async fn maintain_files(service: &Service) -> anyhow::Result<Infallible> {
         if service.disk.borrow().needs_new_catalog() {
             save_catalog(service).await?;
         }
-        let paths = service.disk.borrow_mut().take_unlisted_files();
-        if !paths.is_empty() {
-            // A file may never have left its write buffer. The next boot removes any that remains.
-            spawn_blocking(|| paths.into_iter().for_each(|path| drop(std::fs::remove_file(path))))
-                .await?;
+        let unlisted = service.disk.borrow().list_unlisted_files();
+        if !unlisted.files.is_empty() {
+            let removed = spawn_blocking(|| unlisted.remove_files()).await?;
+            service.disk.borrow_mut().record_removal(&removed);
         }
         service.update_status();
     }

@@ -15,7 +15,13 @@ impl Service {
         // No source reserves more than its own size.
         let has_space = byte_count + 2 * self.get_used_bytes() <= self.get_capacity()
             || byte_count <= self.get_available_bytes(source);
-        if has_space { Ok(()) } else { Err(MirrorRefusal::Full) }
+        if !has_space {
+            return Err(MirrorRefusal::Full);
+        }
+        // The used bytes omit trimmed files and abandoned parts, which stay for up to a second.
+        let spare_bytes = self.get_capacity().saturating_sub(self.get_used_bytes() + byte_count);
+        self.disk.borrow_mut().limit_unlisted_bytes(spare_bytes);
+        Ok(())
     }
 
     /// Counts `source` against `max_relay_count`.

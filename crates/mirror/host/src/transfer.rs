@@ -34,7 +34,7 @@ impl Drop for Upload<'_> {
         sizes.entry(self.source).and_modify(|total| *total -= self.extent.byte_count);
         sizes.retain(|_, total| *total > 0);
         if !self.is_finished {
-            self.service.disk.borrow_mut().abandon_file(self.extent.file);
+            self.service.disk.borrow_mut().abandon_file(self.extent);
         }
     }
 }

@@ -56,6 +56,8 @@ impl CopyUsage {
 pub(crate) struct RefreshSchedule {
     /// The start of the running replacement, and the index that all parts must reach.
     running: Option<(Instant, u64)>,
+    /// Whether new data has been accepted since that start.
+    has_had_room: bool,
     next_idle_start: Option<Instant>,
 }
 
@@ -70,8 +72,9 @@ impl RefreshSchedule {
         now: Instant,
     ) -> Option<u64> {
         if let Some((started_at, _)) = self.running.take_if(|(_, index)| part_index >= *index) {
-            self.next_idle_start =
-                Some(now + MIN_IDLE_PAUSE + (now - started_at) * IDLE_PAUSE_FACTOR);
+            // The commits during a replacement may fill the mirror again, and the next one removes them.
+            let factor = if self.has_had_room { 0 } else { IDLE_PAUSE_FACTOR };
+            self.next_idle_start = Some(now + MIN_IDLE_PAUSE + (now - started_at) * factor);
         }
         // The log keeps growing during the replacement, and until it is noticed.
         let margin_bytes = usage.growth_bytes + (2 * usage.growth_bytes).min(MAX_POLL_LAG_BYTES);
@@ -81,7 +84,11 @@ impl RefreshSchedule {
         let may_have_shrunk = usage.is_full() && self.next_idle_start <= Some(now);
         if self.running.is_none() && (has_long_log || may_have_shrunk) && applied_index > part_index
         {
-            self.running = Some((now, applied_index));
+            (self.running, self.has_had_room) = (Some((now, applied_index)), false);
+        }
+        if !usage.is_full() {
+            self.has_had_room = true;
+            self.next_idle_start = self.next_idle_start.min(Some(now + MIN_IDLE_PAUSE));
         }
         self.running.map(|(_, index)| index)
     }
@@ -132,13 +139,33 @@ const MAX_UNFLUSHED_BYTES: u64 = 256 << 20;
 const MAX_POLL_LAG_BYTES: u64 = 256 << 20;
 /// A mirror trims whole files, so a shorter log may remain.
 const MIN_TRIMMED_LOG_BYTES: u64 = 2 << 20;
-/// A relay that stays at its quota uploads for a fifth of the time at most.
+/// A relay that gains no room by it uploads for a fifth of the time at most.
 const IDLE_PAUSE_FACTOR: u32 = 4;
 const MIN_IDLE_PAUSE: Duration = Duration::from_secs(2);
 
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn long_pause_follows_only_a_replacement_that_has_made_no_room() {
+        let create_usage = |is_full| CopyUsage {
+            unreserved_bytes: if is_full { 0 } else { 1 << 30 },
+            growth_bytes: 5 << 20,
+            reserve_bytes: 70 << 20,
+        };
+        // The replacement ends at second 10, and the mirror is full except at `room_second`.
+        for (room_second, expected_second) in [(None, 52), (Some(5), 12), (Some(11), 13)] {
+            let (mut schedule, start) = (RefreshSchedule::default(), Instant::now());
+            let next_start = (0..100).find(|&second| {
+                let usage = create_usage(Some(second) != room_second);
+                let (part_index, applied_index) = if second < 10 { (0, 1) } else { (1, 2) };
+                let now = start + Duration::from_secs(second);
+                schedule.poll_target(usage, part_index, applied_index, now) == Some(2)
+            });
+            assert_eq!(next_start, Some(expected_second), "room_second {room_second:?}");
+        }
+    }
 
     /// Each step commits, and then may replace one of 16 parts.
     #[test]

@@ -53,6 +53,22 @@ pub(crate) struct CatalogUpdate {
     catalog: Blob,
 }
 
+/// Data files that the catalog does not list.
+pub(crate) struct UnlistedFiles {
+    directory: PathBuf,
+    pub files: Vec<u64>,
+}
+
+impl UnlistedFiles {
+    /// Blocks. A file may never have left its write buffer, and the next boot removes any that remains.
+    pub fn remove_files(self) -> Self {
+        for &file in &self.files {
+            let _ = std::fs::remove_file(get_file_path(&self.directory, file));
+        }
+        self
+    }
+}
+
 /// The direct writes that [`Disk::start_sync`] has left in flight.
 pub(crate) struct SyncTicket {
     writes: OverlappedWrites,
@@ -207,14 +223,26 @@ impl Disk {
     }
 
     /// Returns the files that durable changes have unlisted, for the caller to remove.
-    pub fn take_unlisted_files(&mut self) -> Vec<PathBuf> {
-        let DataFiles { directory, unlisted_files, .. } = &mut self.files;
-        unlisted_files.drain(..).map(|file| get_file_path(directory, file)).collect()
+    pub fn list_unlisted_files(&self) -> UnlistedFiles {
+        let files = self.files.unlisted_files.keys().copied().collect();
+        UnlistedFiles { directory: self.files.directory.clone(), files }
+    }
+
+    /// Stops counting the `removed` files.
+    pub fn record_removal(&mut self, removed: &UnlistedFiles) {
+        removed.files.iter().for_each(|file| _ = self.files.unlisted_files.remove(file));
+    }
+
+    /// Removes the unlisted files at once if their size exceeds `max_bytes`. Blocks.
+    pub fn limit_unlisted_bytes(&mut self, max_bytes: u64) {
+        if self.files.unlisted_files.values().sum::<u64>() > max_bytes {
+            self.record_removal(&self.list_unlisted_files().remove_files());
+        }
     }
 
     /// Schedules the removal of a file that never became a part.
-    pub fn abandon_file(&mut self, file: u64) {
-        self.files.unlisted_files.push(file);
+    pub fn abandon_file(&mut self, extent: FileExtent) {
+        self.files.unlisted_files.insert(extent.file, extent.byte_count);
     }
 
     pub fn needs_new_catalog(&self) -> bool {

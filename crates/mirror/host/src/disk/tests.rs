@@ -203,3 +203,19 @@ fn read_blocks(disk: &mut Disk) -> Vec<Block> {
     }
     blocks
 }
+
+#[test]
+fn abandoned_part_is_removed_as_soon_as_a_write_needs_its_space() {
+    let directory = tempfile::tempdir().unwrap();
+    let mut disk = Disk::open(directory.path(), &SecretKey::generate()).unwrap();
+    let path = get_file_path(directory.path(), 7);
+    std::fs::write(&path, [0; 1000]).unwrap();
+    disk.abandon_file(FileExtent { file: 7, byte_count: 1000 });
+    // The maintenance has started its own removal, which may take long.
+    assert_eq!(disk.list_unlisted_files().files, [7]);
+    for (max_bytes, remains) in [(1000, true), (999, false)] {
+        disk.limit_unlisted_bytes(max_bytes);
+        assert_eq!(path.exists(), remains, "max_bytes {max_bytes}");
+        assert_eq!(disk.list_unlisted_files().files.len(), usize::from(remains));
+    }
+}
