@@ -17,7 +17,8 @@ it as pending, like the sender's own outbox, and as `unknown` once that device i
 delivery, so a copy is *unconfirmed* until an outcome or a status follows. A device of ae6e30d lacks that rule; it errs only if it is also offline for the whole window.
 
 A device that learns the delivery of an unconfirmed message tells the others too. Without that, a sender that stopped right after its early copy
-left a device that was offline for the window with `unknown`, although a third device had seen the delivery.
+left a device that was offline for the window with `unknown`, although a third device had seen the delivery. Such a report can name a key that the sender has since
+replaced after a recovery. It first set the sender's row back to that key, so the outbox lost the row and reported a delivered message as `unknown`. The row now keeps its last key.
 
 **Details that were not obvious.**
 

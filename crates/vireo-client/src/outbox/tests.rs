@@ -1,8 +1,8 @@
 //! Transactions of the outbox around a recovery, on an in-memory profile.
 
 use vireo_protocol::{
-    ApiError, CommittedRoute, Cursor, Digest, ErrorCode, ExpiryReason, FlowId, MessageKey,
-    MessageStatus, RelayId, Route, Timestamp,
+    ApiError, CommittedRoute, Cursor, DeviceId, Digest, ErrorCode, ExpiryReason, FlowId,
+    MessageKey, MessageStatus, RelayId, Route, Timestamp,
 };
 
 use super::budget::Budget;
@@ -10,6 +10,7 @@ use super::listing;
 use super::sealing::KeyState;
 use super::transaction::{Input, Output, run_transaction};
 use crate::context::outcomes::Outcome;
+use crate::copies::queue_early_copies;
 use crate::crypto::prekeys::create_prekey_upload;
 use crate::crypto::sealer::Sender;
 use crate::draft::Saved;
@@ -20,7 +21,9 @@ use crate::payload::notice::Notice;
 use crate::profile::device_lists::load_device_list;
 use crate::profile::history::{delete_entries, insert_entry, store_cursor};
 use crate::profile::outbox::{Job, derive_alias_ids, insert_draft, load_queued_row, queue_notice};
-use crate::profile::sent::{list_pending_messages, load_record, load_status, raise_status};
+use crate::profile::sent::{
+    SentRecord, list_pending_messages, load_record, load_status, raise_status, store_copied_record,
+};
 use crate::profile::sql::{Encoded, Statements};
 use crate::repair::Repairs;
 use crate::test_device::{FEDERATION, TestDevice};
@@ -112,6 +115,32 @@ impl Fixture {
         jobs.unwrap().into_iter().any(is_report)
     }
 
+    /// Adds a device to the sender's account, and returns it.
+    fn add_own_device(&self) -> DeviceId {
+        let other = TestDevice::generate().identity.to_device();
+        self.sender.set_devices(2, vec![self.sender.identity.to_device(), other]);
+        other.id
+    }
+
+    /// Stores another device's report that the first row was delivered under `key`.
+    fn store_forwarded_delivery(&self, key: MessageKey) {
+        let database = &self.sender.database;
+        let (Encoded(id),) = database.query_rows("SELECT message_id FROM sent", []).unwrap()[0];
+        let (recipient, status) = (self.recipient.identity.account, SentStatus::Delivered);
+        let record = SentRecord { id, key, recipient, status, content: None };
+        store_copied_record(database, &record, DeviceId([1; 32]), END_CURSOR).unwrap();
+    }
+
+    /// Lists the messages in the outbox's copies, each with whether its content is copied.
+    fn list_copied_keys(&self) -> Vec<(MessageKey, bool)> {
+        let jobs = self.sender.database.query_rows("SELECT job FROM outbox WHERE job NOTNULL", []);
+        let get_keys = |(Encoded(job),)| match job {
+            Job::Copies(copies) => copies.keys,
+            _ => Vec::new(),
+        };
+        jobs.unwrap().into_iter().flat_map(get_keys).collect()
+    }
+
     fn has_content(&self, key: MessageKey) -> bool {
         load_record(&self.sender.database, key, true).unwrap().unwrap().content.is_some()
     }
@@ -132,6 +161,45 @@ fn resealed_message_is_polled_whatever_the_status_of_its_first_key() {
     let key = fixture.seal_row();
     fixture.store_saved_result(key);
     assert_eq!(fixture.list_polled_keys(), [key]);
+}
+
+#[test]
+fn delivery_of_an_early_copy_is_forwarded_once() {
+    let fixture = Fixture::new();
+    let (key, device) = (MessageKey::new(Timestamp::now(), [1; 10]), fixture.add_own_device());
+    let (id, recipient) = (HeaderId([1; 16]), fixture.recipient.identity.account);
+    let content = Some(b"text".to_vec().into());
+    let record = SentRecord { id, key, recipient, status: SentStatus::Pending, content };
+    store_copied_record(&fixture.sender.database, &record, device, END_CURSOR).unwrap();
+    for _ in 0..2 {
+        fixture.store_outcome(key, Outcome::Known(MessageStatus::Delivered));
+        assert_eq!(fixture.list_copied_keys(), [(key, false)]);
+    }
+}
+
+#[test]
+fn forwarded_delivery_does_not_make_the_sender_copy_the_content_again() {
+    let fixture = Fixture::new();
+    let key = fixture.seal_row();
+    let (database, account) = (&fixture.sender.database, fixture.sender.identity.account);
+    let device = fixture.add_own_device();
+    // This transaction handles the new device, which discards the record of all earlier copies.
+    fixture.run_transaction(KeyState::default(), |_| ());
+    queue_early_copies(database, account, vec![device], vec![key]).unwrap();
+    fixture.store_forwarded_delivery(key);
+    fixture.store_saved_result(key);
+    assert_eq!(fixture.list_copied_keys(), [(key, true), (key, false)]);
+}
+
+#[test]
+fn resealed_message_keeps_its_key_when_the_delivery_of_its_first_key_is_forwarded() {
+    let fixture = Fixture::new();
+    let key = fixture.seal_row();
+    fixture.store_forwarded_delivery(fixture.first_key);
+    assert_eq!(load_status(&fixture.sender.database, key), Ok(Some(SentStatus::Delivered)));
+    let refusal = Err(ApiError::new(ErrorCode::StaleIncarnation, "another recovery"));
+    fixture.run_transaction(KeyState::default(), |input| input.results.push((1, key, refusal)));
+    assert!(!fixture.has_failure_report());
 }
 
 #[test]

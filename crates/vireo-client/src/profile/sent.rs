@@ -69,7 +69,11 @@ pub(crate) fn store_copied_record(
     // A restored or recovered profile may have sent the message again under another key.
     if key != record.key {
         let stored = load_status(database, key)?.unwrap_or(SentStatus::Pending);
-        if !is_delivered(stored) && (record.key > key || is_delivered(record.status)) {
+        // The outbox finds this device's row by its last key.
+        let sql = "SELECT 1 FROM sent WHERE key = ? AND device IS NULL";
+        let may_lower_key =
+            is_delivered(record.status) && !database.prepare_cached(sql)?.exists([key.0])?;
+        if !is_delivered(stored) && (record.key > key || may_lower_key) {
             let undecided_key = (!is_definite_failure(stored)).then_some(key.0);
             database.execute_cached(
                 "UPDATE sent SET key = ?, status = x'00', is_reported = 0,
