@@ -94,7 +94,7 @@ async fn short_command_sends_the_message_that_an_earlier_process_left_in_the_out
     .await;
 }
 
-fn query_profile<T: rusqlite::types::FromSql>(
+pub(super) fn query_profile<T: rusqlite::types::FromSql>(
     federation: &TestFederation,
     name: &str,
     sql: &str,

@@ -7,6 +7,7 @@ use vireo_faults::Fault;
 
 use super::conversation::count_gaps;
 use super::devices::link_device;
+use super::interruptions::query_profile;
 use super::receipts::list_failures;
 use super::restored_sender::flush_own_notices;
 use super::{assert_conversation, read_entries, send_text};
@@ -417,34 +418,56 @@ async fn withheld_message_is_reported_without_its_device_unless_it_was_shown() {
     }
 }
 
-/// Returns the key of `lost` and an old backup of Bob, who has requested and acknowledged that message.
-async fn restore_after_request(federation: &TestFederation) -> (MessageKey, Client) {
+/// Returns the key of `lost` and Bob, who has requested and acknowledged that message. Alice is closed, and
+/// `old backup` precedes both.
+async fn request_lost_text(federation: &TestFederation) -> (MessageKey, Client) {
     let (alice, bob) = start_conversation(federation).await;
     federation.back_up_profile("bob", "old backup");
-    federation.back_up_profile("bob", "second old backup");
     let bob = send_unreadable_text(federation, &alice, bob).await;
     alice.close().await.unwrap();
-    let key = list_unreadable_keys(&bob).await[0];
-    drop(bob);
+    (list_unreadable_keys(&bob).await[0], bob)
+}
+
+/// Like [`request_lost_text`], and replaces Bob with his old backup.
+async fn restore_after_request(federation: &TestFederation) -> (MessageKey, Client) {
+    let (key, _) = request_lost_text(federation).await;
     let bob = federation.open_client("old backup").await;
     assert_eq!((list_unreadable_keys(&bob).await, list_failures(&bob).await), (vec![key], vec![]));
     (key, bob)
 }
 
+/// Counts the repair requests that the profile `old backup` has queued or sent.
+fn count_restored_requests(federation: &TestFederation) -> u32 {
+    // `Job::Notice(Notice::RepairRequest { .. })`
+    let sql = "SELECT count(*) FROM outbox WHERE substr(job, 1, 2) = x'0000'";
+    query_profile(federation, "old backup", sql)
+}
+
 #[tokio::test]
-async fn restored_requester_resumes_only_a_pending_repair() {
+async fn restored_requester_resumes_a_pending_repair() {
     let federation = TestFederation::start(2).await;
     let (_, bob) = restore_after_request(&federation).await;
+    wait_until(async || count_restored_requests(&federation) == 1).await;
+    let alice = federation.open_client("alice").await;
+    let _timeline = alice.stream_timeline(None);
+    wait_for_texts(&bob, &["before", "between", "lost"]).await;
+    assert_eq!(list_failures(&alice).await, []);
+}
+
+#[tokio::test]
+async fn restored_requester_resumes_no_repair_that_has_ended() {
+    let federation = TestFederation::start(2).await;
+    let (_, bob) = request_lost_text(&federation).await;
     let alice = federation.open_client("alice").await;
     let _timeline = alice.stream_timeline(None);
     wait_for_texts(&bob, &["before", "between", "lost"]).await;
     drop(bob);
 
-    // This time the timeline also shows that the repair has ended.
-    let bob = federation.open_client("second old backup").await;
+    let bob = federation.open_client("old backup").await;
     read_entries(&bob).await;
     bob.clone().close().await.unwrap();
     send_text(&bob, alice.account(), "follows any request").await;
+    assert_eq!(count_restored_requests(&federation), 0);
     read_entries(&alice).await;
     alice.clone().close().await.unwrap();
     let is_resend = |kind: &EntryKind| matches!(kind, EntryKind::Resent { .. });
