@@ -43,6 +43,8 @@ pub enum ExpiryReason {
     SenderBlocked,
     AccountClosed,
     InvalidSignature,
+    AccountSuspended,
+    RecipientBlocked,
 }
 
 /// A message to send.

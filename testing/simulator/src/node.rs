@@ -1,12 +1,12 @@
 //! A simulated relay: production partitions over a disk and a host in memory.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use vireo_core::{
     AccountState, AccountSummary, AdminQuery, AdminResponse, CacheMiss, Config, Context, Host,
-    Input, InputQueue, LinkState, Mutant, Output, ParkedInputs, Partition, Reachability, Rule,
-    RuntimeStatus, TrafficClass,
+    Input, InputQueue, LinkState, Mutant, Output, ParkedInputs, Partition, Reachability,
+    Restriction, Restrictions, Rule, RuntimeStatus, TrafficClass,
 };
 use vireo_link::{CreditUser, Link};
 use vireo_protocol::directory::UnreportedRelays;
@@ -194,6 +194,21 @@ impl Node {
                 self.apply_or_park_input(Verified::assume(input), batch);
             }
         }
+    }
+
+    /// Stores `restrictions`, and returns the inputs that apply them to a running process.
+    pub fn set_restrictions(&mut self, restrictions: Restrictions) -> Vec<Input> {
+        let cancelled_queues = restrictions.iter().filter_map(|restriction| match restriction {
+            Restriction::QueueCancelled(account) => Some(account),
+            _ => None,
+        });
+        let cancelled_queues = BTreeSet::from_iter(cancelled_queues);
+        self.config.restrictions = restrictions.into();
+        let configure = AdminQuery::Configure(Box::new(self.config.clone()));
+        let queries = [configure]
+            .into_iter()
+            .chain(cancelled_queues.into_iter().map(AdminQuery::CancelQueue));
+        queries.map(|query| Input::Admin { request_id: 0, query }).collect()
     }
 
     /// Repeats the work that cache misses have parked.

@@ -9,6 +9,7 @@ const ONE_MESSAGE: Bounds = Bounds {
     recovery_count: 0,
     outdated_routes: false,
     block_change_count: 0,
+    operator_action_count: 0,
     skip_count: 0,
     invented_route_count: 0,
     invalid_message_count: 0,
@@ -128,6 +129,33 @@ fn outcome_is_true_although_a_device_tags_an_invalid_signature() {
         (Mutant::ExpireAppendedEnvelope, sender_move),
         (Mutant::ExportInvalidEnvelope, sender_move),
         (Mutant::ExpireTaggedEnvelope, return_of_recipient),
+    ] {
+        let property =
+            check_model(bounds, Some(mutant)).counterexample.map(|found| found.0.property);
+        assert_eq!(property, Some(Property::ExactlyOnce), "{mutant}");
+    }
+}
+
+#[test]
+fn outcome_is_true_although_operators_block_suspend_and_erase() {
+    let one_action = Bounds { operator_action_count: 1, ..ONE_MESSAGE };
+    for bounds in [
+        Bounds { message_count: 2, operator_action_count: 2, ..ONE_MESSAGE },
+        Bounds { message_count: 2, tick_count: 1, ..one_action },
+        Bounds { tick_count: 2, fault_count: 1, ..one_action },
+        Bounds { sender_move_count: 1, ..one_action },
+        Bounds { recipient_move_count: 1, ..one_action },
+        Bounds { recovery_count: 1, ..one_action },
+    ] {
+        let result = check_model(bounds, None);
+        println!("{bounds:?}: {} states", result.state_count);
+        assert_eq!(result.counterexample, None, "{bounds:?}");
+        assert!(result.can_complete, "{bounds:?}");
+    }
+    #[cfg(debug_assertions)]
+    for (mutant, bounds) in [
+        (vireo_core::Mutant::WithdrawTransmitted, one_action),
+        (vireo_core::Mutant::EraseFlowRecords, Bounds { fault_count: 1, ..one_action }),
     ] {
         let property =
             check_model(bounds, Some(mutant)).counterexample.map(|found| found.0.property);

@@ -8,8 +8,8 @@ use serde::{Deserialize, Serialize};
 use strum::FromRepr;
 
 use crate::{
-    Digest, ExpiryReason, MessageKey, MessageStatus, Prekey, RelayId, RouteRank, Row, Signed,
-    Timestamp, encode,
+    Digest, ExpiryReason, Extensions, MessageKey, MessageStatus, Prekey, RelayId, RouteRank, Row,
+    Signed, Timestamp, encode,
 };
 
 /// The first byte of [`Row::key`]. Each variant names the rest of the key, if any, and the value.
@@ -85,6 +85,46 @@ pub struct Header {
     pub is_closed: bool,
     /// When the `Expiry`, `Collect`, `Trim` and `Resume` timers are due. Reset by a move.
     pub timers: [Option<Timestamp>; 4],
+    /// Needs protocol version 4.
+    pub extensions: Extensions<HeaderExtension>,
+}
+
+impl Header {
+    /// Returns when a home first saw the account closed.
+    pub fn get_closure_time(&self) -> Option<Timestamp> {
+        self.extensions.iter().find_map(|extension| match *extension {
+            HeaderExtension::ClosedAt(time) => Some(time),
+            _ => None,
+        })
+    }
+
+    /// Returns when the account's content was last erased, unless its user has moved it since.
+    pub fn get_erasure_time(&self) -> Option<Timestamp> {
+        self.extensions.iter().find_map(|extension| match *extension {
+            HeaderExtension::ErasedAt(time) => Some(time),
+            _ => None,
+        })
+    }
+
+    /// Replaces or removes [`HeaderExtension::ErasedAt`].
+    pub fn set_erasure_time(&mut self, time: Option<Timestamp>) {
+        self.extensions.0.retain(|extension| !matches!(extension, HeaderExtension::ErasedAt(_)));
+        self.extensions.0.extend(time.map(HeaderExtension::ErasedAt));
+    }
+
+    /// Returns whether the account keeps only its keys and its deduplication state.
+    pub fn is_erased(&self) -> bool {
+        self.get_erasure_time().is_some()
+    }
+}
+
+/// The optional fields of a [`Header`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum HeaderExtension {
+    /// See [`Header::get_closure_time`].
+    ClosedAt(Timestamp),
+    /// See [`Header::get_erasure_time`].
+    ErasedAt(Timestamp),
 }
 
 /// A device's progress through the timeline.

@@ -103,6 +103,11 @@ pub fn send_ephemeral(message: Signed<Ephemeral>) -> Call<()> {
     Call { request: Request::SendEphemeral(Box::new(message)), parse_response: Response::into_done }
 }
 
+/// [`Request::Report`].
+pub fn report_sender(report: crate::Report) -> Call<()> {
+    Call { request: Request::Report(report), parse_response: Response::into_done }
+}
+
 /// [`Request::Place`].
 pub fn place_account(placement: Placement, invite: Option<String>) -> Call<PlacementStatus> {
     Call { request: Request::Place { placement, invite }, parse_response: Response::into_placement }

@@ -131,7 +131,7 @@ pub enum ErrorCode {
     StaleIncarnation,
     /// The account's outbox is full.
     QuotaExceeded,
-    /// The device or the account exceeds its request rate.
+    /// The device or the account exceeds its request rate, or its messages for an hour.
     RateLimited,
     /// The relay has more work than it can complete.
     Overloaded,
@@ -139,6 +139,9 @@ pub enum ErrorCode {
     Unavailable,
     /// Stored data that the request needs is damaged.
     DataDamaged,
+    /// The home's operator has suspended the account, which can still read and move. Needs protocol
+    /// version 4.
+    AccountSuspended,
 }
 
 impl ErrorCode {

@@ -36,6 +36,7 @@ mod time;
 mod timeline;
 mod verification;
 mod version;
+mod version_3;
 
 pub use client::*;
 pub use devices::*;
@@ -61,3 +62,4 @@ pub use time::*;
 pub use timeline::*;
 pub use verification::*;
 pub use version::*;
+pub use version_3::Version3;

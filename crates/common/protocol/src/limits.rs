@@ -38,3 +38,5 @@ pub const MAX_LOOKUP_ACCOUNTS: usize = 2048;
 pub const MAX_CLOCK_SKEW: Duration = Duration::from_secs(300);
 /// Default time between a message key's timestamp and its deadline.
 pub const DEFAULT_DELIVERY_WINDOW: Duration = Duration::from_secs(7 * 24 * 3600);
+/// Maximum length of the reason of a report, a suspension or a block.
+pub const MAX_REASON_BYTES: usize = 500;

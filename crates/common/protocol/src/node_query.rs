@@ -6,7 +6,7 @@
 use serde::{Deserialize, Serialize};
 
 use crate::directory::RelaySnapshot;
-use crate::{Blob, FederationId, Route, Signed};
+use crate::{AccountId, Blob, FederationId, RelayId, Report, Route, Signed};
 
 /// The ALPN identifier.
 pub const NODE_QUERY_PROTOCOL: &[u8] = b"vireo-node/1";
@@ -28,6 +28,18 @@ pub enum NodeQuery {
         /// The term in which the client follows.
         raft_term: u64,
     },
+    /// From the home of `reporter`, to that of the reported account. Answered with `ReportStored`.
+    StoreReport {
+        /// The reporting account.
+        reporter: AccountId,
+        /// Its report.
+        report: Report,
+    },
+    /// From any relay. Answered with `DrainAdmission`.
+    ReadDrainAdmission {
+        /// The relay that drains or is taken over.
+        home: RelayId,
+    },
 }
 
 /// A frame from the server, which closes the connection after the last one or instead of a refusal.
@@ -46,6 +58,21 @@ pub enum NodeAnswer {
         /// The time on that clock.
         uptime_ms: u64,
     },
+    /// The report is durable.
+    ReportStored,
+    /// How willing the relay is to take the accounts.
+    DrainAdmission(DrainAdmission),
+}
+
+/// The answer to [`NodeQuery::ReadDrainAdmission`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum DrainAdmission {
+    /// The accounts could also move to it without an invite.
+    Open,
+    /// It is invite-only, and admits them so that they have a home.
+    LastResort,
+    /// It admits none.
+    Refused,
 }
 
 /// The answer to [`NodeQuery::ReadSnapshot`].

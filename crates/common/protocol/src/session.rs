@@ -80,6 +80,19 @@ pub enum Request {
     /// Forwards a message of the logged-in device to the recipient's subscribed devices, once. Needs protocol
     /// version 4. Answered with `Account(Done)`.
     SendEphemeral(Box<Signed<Ephemeral>>),
+    /// Reports a sender to the operators of both homes. Needs a login and protocol version 4.
+    /// Answered with `Account(Done)`.
+    Report(Report),
+}
+
+/// An account's complaint about another, from which it has received a message.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize, ToSchema)]
+pub struct Report {
+    /// The reported account.
+    pub sender: AccountId,
+    /// Text for the operators, of at most 500 bytes.
+    #[serde(default)]
+    pub reason: String,
 }
 
 /// The id of any number of requests whose responses the device does not wait for.

@@ -76,12 +76,16 @@ pub enum ExpiryReason {
     Deadline,
     /// The recipient is not registered in the federation.
     AccountNotFound,
-    /// The recipient has blocked the sender.
+    /// The recipient has blocked the sender, or its operator has blocked the sender or its home.
     SenderBlocked,
-    /// The recipient has closed the account.
+    /// The recipient has closed the account, or its operator has deleted it.
     AccountClosed,
     /// The envelope's signature is invalid. Only a faulty device causes this.
     InvalidSignature,
+    /// The sender's operator has suspended or deleted it. This and the next need protocol version 4.
+    AccountSuspended,
+    /// The sender's operator has blocked the recipient or its home.
+    RecipientBlocked,
 }
 
 /// Consecutive entries of a timeline.

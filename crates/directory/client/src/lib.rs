@@ -2,6 +2,7 @@
 //!
 //! `docs/directory.md` is the specification.
 
+mod blocklist;
 mod client;
 mod clocks;
 mod connection;
@@ -12,6 +13,7 @@ mod nodes;
 mod topology;
 mod witness;
 
+pub use blocklist::Blocklist;
 pub use client::{ClientOptions, DirectoryClient, DirectoryError};
 pub use clocks::{ClockReading, MAX_VOTER_CLOCK_OFFSET};
 pub use descriptors::DescriptorCache;

@@ -48,7 +48,7 @@ use vireo_directory_client::{DescriptorCache, DirectoryClient, DirectoryError};
 use vireo_mirror_rules::{ChainKey, Cipher, MaskKey};
 use vireo_protocol::directory::Consistency;
 use vireo_protocol::mirror::{MirrorOperation, MirrorOperationResult, Segment};
-use vireo_protocol::{Blob, ErrorCode, Receipt, RelayDescriptor, RelayId, SecretKey, Signed};
+use vireo_protocol::{Blob, ErrorCode, Receipt, RelayDescriptor, SecretKey, Signed};
 use vireo_reliability::Backoff;
 use vireo_storage::{CommitQueue, Database, StoreError};
 use vireo_transport::{DialPolicy, Identity};
@@ -110,7 +110,7 @@ pub struct SourceOptions {
     /// Whether a mirror may run on the relay's machine.
     pub allow_same_machine: bool,
     /// Relays that are never chosen.
-    pub blocklist: Vec<RelayId>,
+    pub blocklist: vireo_directory_client::Blocklist,
 }
 
 /// The relay, as its [`MirrorSource`] calls it.

@@ -1,9 +1,12 @@
 //! Settings of the state machines.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use vireo_protocol::RelayId;
 use vireo_protocol::limits::PAGE_BYTES;
+
+use crate::Restrictions;
 
 /// The settings that all partitions of a relay share.
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
@@ -16,6 +19,12 @@ pub struct Config {
     pub delivery_window: Duration,
     /// How long a timeline keeps an entry that every device has acknowledged, unless it is full.
     pub timeline_retention: Duration,
+    /// How long a closed account keeps its content.
+    pub closed_account_retention: Duration,
+    /// How long an account that no device uses keeps each unread entry; none for ever.
+    pub inactive_account_retention: Option<Duration>,
+    /// The operator's suspensions and blocks.
+    pub restrictions: Arc<Restrictions>,
     /// Size of a timeline from which its heavy senders are answered with `retry_later`.
     pub max_timeline_bytes: u64,
     /// Size of an account's unresolved messages from which submits are refused.
@@ -36,6 +45,9 @@ impl Config {
             exporter: None,
             delivery_window,
             timeline_retention: Duration::from_secs(24 * 3600),
+            closed_account_retention: Duration::from_hours(30 * 24),
+            inactive_account_retention: None,
+            restrictions: Arc::default(),
             max_timeline_bytes: 2 << 30,
             max_outbox_bytes: 1 << 30,
             max_flow_records: 1_000_000,

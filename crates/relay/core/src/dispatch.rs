@@ -6,7 +6,9 @@ use std::time::Duration;
 use vireo_protocol::{AccountId, FlowOperation, PeerMessage, RelayId};
 use vireo_state::ReadError;
 
-use crate::account::{IndexScans, check_ephemeral, handle_key_query, handle_request};
+use crate::account::{
+    IndexScans, check_ephemeral, handle_key_query, handle_request, separate_refusal,
+};
 use crate::admin::QueryHandler;
 use crate::lookup::{Lookups, Purpose};
 use crate::placement::{Transfers, delete_copy};
@@ -120,8 +122,8 @@ impl StateMachines {
                     scheduler: &self.scheduler,
                     transfers: &mut self.transfers,
                 };
-                let response = handler.answer_query(query)?;
-                transaction.outputs.push(Output::AdminReply { request_id, result: Ok(response) });
+                let result = separate_refusal(handler.answer_query(query))?;
+                transaction.outputs.push(Output::AdminReply { request_id, result });
                 Ok(())
             }
         })
@@ -314,6 +316,7 @@ fn handle_timer(
             })
         }
         TimerKind::Delete => delete_copy(transaction, timer, &progress),
+        TimerKind::Purge => transaction.run_purge_step(timer, progress),
     }
 }
 

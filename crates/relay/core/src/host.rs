@@ -3,7 +3,8 @@
 use std::time::Duration;
 
 use vireo_protocol::{
-    AccountId, Envelope, FlowId, MessageKey, RelayId, Release, Route, RouteRank, Signed, Timestamp,
+    AccountId, ApiError, Envelope, FlowId, MessageKey, RelayId, Release, Route, RouteRank, Signed,
+    Timestamp,
 };
 
 use crate::Rule;
@@ -106,6 +107,20 @@ pub trait Host {
 
     /// Returns whether the signature of `envelope` is valid.
     fn verify_envelope(&mut self, envelope: &Envelope) -> bool;
+
+    /// Counts messages that `sender` submits to others, unless they exceed its limits.
+    fn admit_messages(
+        &mut self,
+        _sender: AccountId,
+        _message_count: u32,
+        _new_recipient_count: u32,
+        _uptime: Duration,
+    ) -> Result<(), ApiError> {
+        Ok(())
+    }
+
+    /// Counts a message that `home` has delivered for `sender`, whether appended or refused.
+    fn record_delivery(&mut self, _sender: AccountId, _home: RelayId, _uptime: Duration) {}
 
     /// Counts one application of `rule`.
     fn record_rule(&mut self, rule: Rule);

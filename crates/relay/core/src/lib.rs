@@ -24,6 +24,7 @@ mod partition;
 mod placement;
 mod queue;
 mod recipient;
+mod restrictions;
 mod rule;
 mod sender;
 mod store;
@@ -41,6 +42,7 @@ pub use mutant::Mutant;
 pub use output::Output;
 pub use partition::{CacheMiss, Context, Partition, SLOT_COUNT, get_partition_index};
 pub use queue::{InputQueue, ParkedInputs, Refusal};
+pub use restrictions::{Restriction, Restrictions};
 pub use rule::Rule;
 
 /// The result of a handler, which fails only if stored data is unreadable.

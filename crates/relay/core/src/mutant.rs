@@ -6,7 +6,7 @@ use strum::{Display, EnumString, VariantArray};
 use vireo_protocol::{MessageKey, Route, encode};
 
 use crate::account::AccountTransaction;
-use crate::store::{FlowRecord, OutgoingFlow, Table};
+use crate::store::{FlowRecord, OutgoingFlow, Table, WORK_LIMIT};
 use crate::transaction::Transaction;
 
 /// A deliberate defect. Only a build with debug assertions contains them.
@@ -31,6 +31,10 @@ pub enum Mutant {
     RetireOnTimer,
     /// The sender's home expires a transmitted message by itself.
     ExpireTransmitted,
+    /// It does so for a suspension, a block or an erasure.
+    WithdrawTransmitted,
+    /// An erasure deletes the flow records without the senders' confirmations.
+    EraseFlowRecords,
     /// It expires a transmitted envelope with an invalid signature without a probe, as ae6e30d does.
     ExpireRefusedEnvelope,
     /// It expires such an envelope although the probe shows that it was appended.
@@ -112,6 +116,17 @@ pub(crate) fn mutate_delivery_bounds(
         Mutant::NoPreviousKeyCheck.reset_if_enabled(&account.transaction, previous_key),
         Mutant::NoFlowFloorCheck.reset_if_enabled(&account.transaction, flow_floor),
     )
+}
+
+pub(crate) fn erase_flow_records(account: &mut AccountTransaction<'_>) -> crate::Result {
+    if Mutant::EraseFlowRecords.is_enabled(&account.transaction) {
+        let prefix = account.storage.table_prefix::<()>(Table::FlowRecords);
+        for (key, _) in account.transaction.scan_prefix(&prefix, &[], WORK_LIMIT)?.rows {
+            account.transaction.delete_raw_row(Table::FlowRecords.keyspace(), &key);
+            account.header.flow_record_count -= 1;
+        }
+    }
+    Ok(())
 }
 
 pub(crate) fn cache_uncommitted_route(transaction: &mut Transaction<'_>, route: Route) {

@@ -11,7 +11,7 @@ use crate::account::AccountCache;
 use crate::dispatch::StateMachines;
 use crate::store::CounterWrite;
 use crate::transaction::{DeferredChanges, Transaction};
-use crate::{Config, Host, Input, Output, Result, RuntimeStatus};
+use crate::{AdminQuery, Config, Host, Input, Output, Result, RuntimeStatus};
 
 /// The number of account slots, and so the maximum number of partitions.
 ///
@@ -89,6 +89,9 @@ impl Partition {
         context: &mut Context<'_>,
         input: &Verified<Input>,
     ) -> Result<(), CacheMiss> {
+        if let Input::Admin { query: AdminQuery::Configure(config), .. } = &**input {
+            self.config.clone_from(config);
+        }
         let work_count = self.work_count;
         let result = self.run_transaction(context, |machines, transaction| {
             machines.handle_input(transaction, input)

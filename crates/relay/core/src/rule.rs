@@ -22,6 +22,8 @@ pub enum Rule {
     SubmitAfterNotSaved,
     /// A submit found the account closed.
     SubmitAccountClosed,
+    /// A submit found the account suspended by the operator.
+    SubmitAccountSuspended,
     /// A submit found the outbox full.
     SubmitOverQuota,
     /// A submit found the clock untrusted or the disk nearly full.
@@ -92,6 +94,8 @@ pub enum Rule {
     ResolvedUnknown,
     /// Messages expired without ever having been transmitted.
     ExpiredLocally,
+    /// Untransmitted messages expired early, because of a suspension, a block or an erasure.
+    Withdrawn,
     /// A key record was deleted.
     KeyCollected,
     /// A flow's last key was deleted.
@@ -128,6 +132,8 @@ pub enum Rule {
     Recovered,
     /// An account's data became read-only.
     Archived,
+    /// The erasure of an account's content started.
+    Erased,
 }
 
 impl Rule {

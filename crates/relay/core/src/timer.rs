@@ -35,6 +35,8 @@ pub(crate) enum TimerKind {
     FlowExpiry = 6,
     /// Arms `RetryPlacement` again for a move whose source is silent.
     ResumePlacement = 7,
+    /// Withdraws an account's untransmitted messages, and deletes its content if it is erased.
+    Purge = 8,
 }
 
 impl TimerKind {

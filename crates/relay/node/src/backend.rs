@@ -10,7 +10,7 @@ use vireo_core::{Input, RequestId};
 use vireo_protocol::{
     AccountId, AccountRequest, ApiError, DeviceId, EncryptedTagKey, Ephemeral, ErrorCode,
     InitialSettings, KeyBundle, KeyQuery, MoveOrRecover, Placement, Receipt, RelayId, RelayInfo,
-    Signed, Timestamp,
+    Report, Signed, Timestamp,
 };
 use vireo_transport::LINK_MONITOR;
 
@@ -134,6 +134,14 @@ impl Backend for Relay {
 
     fn send_ephemeral(&self, message: Signed<Ephemeral>) -> BoxFuture<'_, Result<(), ApiError>> {
         Box::pin(async { self.get_serving_leader()?.send_ephemeral(message).await })
+    }
+
+    fn report_sender(
+        &self,
+        reporter: AccountId,
+        report: Report,
+    ) -> BoxFuture<'_, Result<(), ApiError>> {
+        Box::pin(async move { self.get_serving_leader()?.report_sender(reporter, report).await })
     }
 
     fn get_receipt(&self) -> Option<Signed<Receipt>> {

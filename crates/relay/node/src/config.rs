@@ -21,6 +21,12 @@ use vireo_transport::DialPolicy;
 #[derive(Clone, Debug, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct RelayConfig {
+    /// The file that the settings were read from.
+    #[serde(skip)]
+    pub path: PathBuf,
+    /// That file's keys and values.
+    #[serde(skip)]
+    pub(crate) source: toml::Table,
     /// The directory of the store.
     #[serde(deserialize_with = "vireo_config::deserialize_path")]
     pub data_directory: PathBuf,
@@ -41,6 +47,9 @@ pub struct RelayConfig {
     /// Quotas of each account.
     #[serde(default)]
     pub limits: LimitsConfig,
+    /// Where the accounts go in a drain or a takeover.
+    #[serde(default)]
+    pub drain: DrainConfig,
     /// The admin API's listener.
     #[serde(default)]
     pub admin: AdminConfig,
@@ -64,12 +73,14 @@ impl RelayConfig {
     /// Reads the file at `path`. Its relative paths are relative to its directory.
     pub fn load(path: &Path) -> Result<Self, ConfigError> {
         let mut config: Self = load_toml(path)?;
+        (config.path, config.source) = (path.to_owned(), load_toml(path)?);
         for file_path in
             [&mut config.data_directory, &mut config.key_file, &mut config.federation_file]
         {
             resolve_path(path, file_path);
         }
         config.api.resolve_paths(path);
+        config.rate_limits.apply_open_defaults(&config.admission);
         validate_address("peers.address", &config.peers.address)
             .and(config.mirror.validate_values())
             .and(config.replication.as_mut().map_or(Ok(()), |section| section.resolve_paths(path)))
@@ -123,6 +134,14 @@ impl PeersConfig {
     }
 }
 
+/// The `[drain]` section.
+#[derive(Clone, Debug, Default, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct DrainConfig {
+    /// The relays that get each account whose user prefers none.
+    pub successors: Vec<RelayId>,
+}
+
 /// The `[limits]` section. An absent key keeps the default of [`vireo_core::Config`].
 #[derive(Clone, Debug, Default, Deserialize)]
 #[serde(default, deny_unknown_fields)]
@@ -130,6 +149,12 @@ pub struct LimitsConfig {
     /// How long a timeline keeps an entry that every device has acknowledged.
     #[serde(with = "humantime_serde")]
     pub timeline_retention: Option<Duration>,
+    /// How long a closed account keeps its content.
+    #[serde(with = "humantime_serde")]
+    pub closed_account_retention: Option<Duration>,
+    /// How long an account that no device uses keeps each unread entry.
+    #[serde(with = "humantime_serde")]
+    pub inactive_account_retention: Option<Duration>,
     /// The maximum size of a timeline.
     pub max_timeline_bytes: Option<NonZeroU64>,
     /// The maximum size of an account's unresolved messages.
@@ -140,6 +165,9 @@ impl LimitsConfig {
     pub(crate) fn apply_to(&self, defaults: vireo_core::Config) -> vireo_core::Config {
         vireo_core::Config {
             timeline_retention: self.timeline_retention.unwrap_or(defaults.timeline_retention),
+            closed_account_retention: (self.closed_account_retention)
+                .unwrap_or(defaults.closed_account_retention),
+            inactive_account_retention: self.inactive_account_retention,
             max_timeline_bytes: self
                 .max_timeline_bytes
                 .map_or(defaults.max_timeline_bytes, u64::from),

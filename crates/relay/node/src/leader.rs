@@ -19,6 +19,7 @@ use crate::Relay;
 use crate::drain::run_drain;
 use crate::event_loop::Task;
 use crate::link::{self, Links};
+use crate::moderation::Moderation;
 use crate::partition::{Completion, Releaser, Runner, ServingRole, SharedQueue, wait_for_barriers};
 use crate::relay::create_not_leader_error;
 use crate::takeover::Exports;
@@ -30,6 +31,7 @@ pub struct Leader {
     pub(crate) commit_queue: CommitQueue,
     pub(crate) invites: Arc<Invites>,
     pub(crate) exports: Exports,
+    pub(crate) moderation: Moderation,
     pub(crate) input_queues: Vec<Arc<SharedQueue>>,
     /// For each partition, see [`vireo_core::Host::set_reserved_bytes`].
     pub(crate) import_reservations: Vec<AtomicU64>,
@@ -54,6 +56,7 @@ impl Leader {
             }),
             commit_queue: commit_queue.clone(),
             exports: Exports::default(),
+            moderation: Moderation::load(&relay, commit_queue),
             invites: Arc::new(Invites::new(commit_queue.create_writer(), relay.clone())),
             input_queues: (0..relay.partition_count).map(|_| Arc::default()).collect(),
             import_reservations: (0..relay.partition_count).map(|_| AtomicU64::new(0)).collect(),
@@ -71,7 +74,7 @@ impl Leader {
             // The congestion limit of the writer bounds this channel.
             let (sender, durable_batches) = mpsc::unbounded_channel();
             let partition =
-                Partition::new(leader.relay.core_config.clone(), index, leader.partition_count());
+                Partition::new(leader.create_core_config(), index, leader.partition_count());
             let (role, writer) =
                 (ServingRole::new(leader.clone(), index, sender), commit_queue.create_writer());
             let runner = Runner::new(partition, role, leader.input_queues[index].clone(), writer);
@@ -89,6 +92,7 @@ impl Leader {
         tasks.spawn(leader.bind_task(leader.relay.clone().maintain_descriptor()));
         tasks.spawn(leader.bind_task(leader.relay.clone().close_stalled_sessions()));
         tasks.spawn(leader.bind_task(run_drain(leader.clone(), commit_queue.create_writer())));
+        tasks.spawn(leader.bind_task(leader.clone().run_retention_passes()));
         tasks.spawn(leader.bind_task(leader.clone().supervise_exports()));
         tasks.spawn(leader.bind_task(leader.clone().supervise_return()));
         (leader, tasks)

@@ -21,6 +21,7 @@ mod lease;
 mod link;
 mod metrics;
 mod mirror;
+pub mod moderation;
 mod node;
 mod node_queries;
 mod partition;
@@ -29,15 +30,17 @@ mod relay;
 mod replication;
 mod route_copies;
 mod routes;
+mod settings;
 mod sharded_histogram;
 mod takeover;
 
-pub use config::{LimitsConfig, PeersConfig, RelayConfig};
+pub use config::{DrainConfig, LimitsConfig, PeersConfig, RelayConfig};
 use leader::Leader;
 pub use lease::is_store_current;
 pub use link::create_link_codec;
 pub use node::run;
 use relay::Relay;
+pub use settings::ReloadReport;
 
 /// The subdirectory of the data directory with the temporary stores of relays that are taken over.
 pub const EXPORT_DIRECTORY_NAME: &str = "exports";

@@ -67,10 +67,10 @@ impl Mirroring {
         replica: &Replica,
         directory: &DirectoryClient,
         descriptors: &DescriptorCache,
+        blocklist: vireo_directory_client::Blocklist,
     ) -> anyhow::Result<Self> {
         // Until `release_mirrors`, the mirrors' copy must contain every confirmed commit.
         replica.require_second_voter(needs_second_copy(config));
-        let blocklist = config.peers.blocklist.clone();
         let source = config.replication.is_none().then(|| {
             MirrorSource::new(SourceOptions {
                 config: config.mirror.clone(),

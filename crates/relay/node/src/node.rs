@@ -73,8 +73,7 @@ fn start_services(
     });
     let options = ServerOptions {
         api: config.api.clone(),
-        admission: config.admission.clone(),
-        rate_limits: config.rate_limits.clone(),
+        settings: relay.settings.clone(),
         dial_policy: config.peers.to_dial_policy(),
         data_directory: config.data_directory.clone(),
         relay_key: relay.key.clone(),
@@ -115,6 +114,8 @@ async fn serve_admin_api(
     let replication_routes = crate::replication::build_routes(relay.replica.clone());
     let extra_routes = routes
         .merge(relay.drain.build_routes())
+        .merge(crate::moderation::build_routes(relay.clone()))
+        .merge(crate::settings::build_routes(relay.clone()))
         .merge(replication_routes)
         .merge(crate::mirror::build_routes(relay.clone()));
     let RelayConfig { admin, data_directory, .. } = &relay.config;

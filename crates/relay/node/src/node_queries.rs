@@ -5,6 +5,7 @@ use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures_util::stream::FuturesUnordered;
 use futures_util::{SinkExt, StreamExt};
 use tokio::time::{sleep, timeout};
 use tokio_util::codec::Framed;
@@ -51,12 +52,49 @@ impl Relay {
                     lease.map(|lease| NodeAnswer::Lease { lease, uptime_ms: read_uptime_ms() }),
                 );
             }
+            NodeQuery::StoreReport { reporter, report } => {
+                if let Ok(leader) = self.get_serving_leader()
+                    && leader.store_forwarded_report(client, reporter, report).await.is_ok()
+                {
+                    answers.push(NodeAnswer::ReportStored);
+                }
+            }
+            NodeQuery::ReadDrainAdmission { home } => {
+                let admission = self.get_leader().map(|leader| leader.get_drain_admission(home));
+                answers.extend(admission.map(NodeAnswer::DrainAdmission));
+            }
             _ => {}
         }
         for answer in answers {
             timeout(FRAME_TIMEOUT, frames.send(answer)).await??;
         }
         Ok(timeout(FRAME_TIMEOUT, frames.close()).await??)
+    }
+
+    /// Returns the first answer of any node of `peer`, unless none comes within `max_duration`.
+    pub(crate) async fn query_peer(
+        &self,
+        peer: RelayId,
+        query: NodeQuery,
+        max_duration: Duration,
+    ) -> Option<NodeAnswer> {
+        let query = &query;
+        let query_node = |address: String| async move {
+            let answers = NodeAnswers::request(&self.dialer, peer, &address, query.clone()).await;
+            answers.ok()?.receive_answer().await.ok()?
+        };
+        let query_nodes = async {
+            let descriptor = self.descriptors.get(peer).await.ok()??;
+            let mut answers = FuturesUnordered::from_iter(
+                descriptor.record.peer_addresses.into_iter().map(query_node),
+            );
+            loop {
+                if let Some(answer) = answers.next().await? {
+                    return Some(answer);
+                }
+            }
+        };
+        timeout(max_duration, query_nodes).await.ok()?
     }
 
     /// Takes the leader's lease if this follower has started while the directory does not answer.

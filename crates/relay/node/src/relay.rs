@@ -26,12 +26,14 @@ use crate::metrics::Metrics;
 use crate::mirror::{Mirroring, open_replica};
 use crate::route_copies::RouteCopies;
 use crate::routes::RouteCache;
+use crate::settings::Settings;
 use crate::{Leader, RelayConfig};
 
 /// One node of a relay.
 pub struct Relay {
+    /// As of the start. `settings` has the keys that can change.
     pub(crate) config: RelayConfig,
-    pub(crate) core_config: vireo_core::Config,
+    pub(crate) settings: Arc<Settings>,
     /// The number of cores that the node may use, which sizes its caches and link credits.
     pub(crate) core_count: usize,
     pub(crate) partition_count: usize,
@@ -95,17 +97,23 @@ impl Relay {
         let core_count = std::thread::available_parallelism().map_or(1, usize::from);
         // Only a power of two gives each partition the same number of slots.
         let partition_count = core_count.next_power_of_two().min(SLOT_COUNT);
+        let settings = Arc::new(Settings::new(&config));
         let relay = Self {
-            core_config: config
-                .limits
-                .apply_to(vireo_core::Config::new(key.to_id(), federation.delivery_window())),
             core_count,
             partition_count,
             event_loops: EventLoops::start(partition_count)?,
             tag_issuer: TagIssuer::new(federation.id, &key),
             id: key.to_id(),
             federation: federation.id,
-            mirroring: Mirroring::start(&config, &key, &replica, &directory, &descriptors)?,
+            mirroring: Mirroring::start(
+                &config,
+                &key,
+                &replica,
+                &directory,
+                &descriptors,
+                settings.blocklist.clone(),
+            )?,
+            settings,
             descriptors,
             lease: Lease::new(
                 key.clone(),
@@ -134,6 +142,15 @@ impl Relay {
             evidence,
         };
         Ok((relay, log))
+    }
+
+    /// Returns the current settings of the state machines, without the operator's restrictions.
+    pub(crate) fn create_core_config(&self) -> vireo_core::Config {
+        let delivery_window = self.directory.get_federation().delivery_window();
+        self.settings
+            .get_config()
+            .limits
+            .apply_to(vireo_core::Config::new(self.id, delivery_window))
     }
 
     /// Returns this node's leader state, or an error if this node does not lead.

@@ -35,9 +35,19 @@ pub mod relay {
         INVITES = Records, [0xf0];
         /// By relay id.
         PAUSED_PEERS = Records, [0xf1];
+        /// By kind and id: the operator's suspensions, blocks and limits.
+        RESTRICTIONS = Records, [0xf2];
+        /// By reported account and reporter.
+        ABUSE_REPORTS = Records, [0xf3];
+        /// One row: the progress of the pass that applies the retention of accounts.
+        RETENTION_PASS = Records, [0xf8, b'R'];
+        /// One row: `drain.successors`, for an exporter.
+        SUCCESSORS = Records, [0xf8, b'S'];
+        /// One row: the successors that the command of the running drain has named.
+        DRAIN_SUCCESSORS = Records, [0xf8, b'D'];
         /// By account id: the route version with which a takeover has moved the account away.
         RETURN_INVITES = Records, [0xf8, b'r'];
-        /// One row: `peers.blocklist`, for an exporter.
+        /// One row: the blocked relays, for an exporter.
         BLOCKLIST = Records, [0xf8, b'k'];
         /// By big-endian boot id: the last receipt index of that boot.
         BOOTS = Records, [0xf8, b'b'];

@@ -219,6 +219,7 @@ fn is_definite_refusal(code: ErrorCode) -> bool {
     matches!(
         code,
         ErrorCode::AccountClosed
+            | ErrorCode::AccountSuspended
             | ErrorCode::InvalidRequest
             | ErrorCode::InvalidSignature
             | ErrorCode::KeyConflict

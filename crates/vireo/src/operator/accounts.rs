@@ -74,6 +74,8 @@ fn print_account_page(node: &Node, page: &[AccountSummary]) -> Result<()> {
 fn format_state(summary: &AccountSummary) -> String {
     match &summary.damage {
         Some(damage) => format!("damaged ({damage})"),
+        None if summary.erased_at.is_some() => "erased".into(),
+        None if summary.is_closed => "closed".into(),
         None => format!("{:?}", summary.state).to_lowercase(),
     }
 }

@@ -11,6 +11,7 @@ pub(crate) mod health;
 mod init;
 mod invites;
 mod mirror;
+mod moderation;
 mod node;
 mod queue;
 mod replication;
@@ -90,6 +91,10 @@ pub(crate) enum AdminCommand {
         /// The first unreadable position, which `accounts` and `drain` report after a failed move
         position: u64,
     },
+    #[command(flatten)]
+    Moderation(moderation::Command),
+    /// Apply the configuration file's limits, lists and certificate without a restart
+    Reload,
     /// Create, list and revoke invite codes
     #[command(subcommand, alias = "invites")]
     Invite(invites::Command),
@@ -134,6 +139,8 @@ pub(crate) async fn run_command(command: Command, context: &Context) -> Result<(
         AdminCommand::DiscardEntries { account, position } => {
             accounts::discard_entries(node, account, position).await
         }
+        AdminCommand::Moderation(command) => moderation::run_command(node, command).await,
+        AdminCommand::Reload => node.reload_config().await,
         AdminCommand::Invite(command) => invites::run_command(node, command).await,
         AdminCommand::Drain(options) => drain::run_command(node, options).await,
         AdminCommand::Replication(command) => replication::run_command(node, command).await,

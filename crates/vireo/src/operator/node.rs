@@ -8,8 +8,8 @@ use indicatif::HumanBytes;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use serde_json::json;
-use vireo_relay::RelayConfig;
 use vireo_relay::admin::{AdminClient, BackupRequest, ClientError, NodeStatus};
+use vireo_relay::{RelayConfig, ReloadReport};
 
 use super::mirror::{describe_host, describe_mirrors};
 use super::table::{format_milliseconds, format_table};
@@ -78,6 +78,18 @@ impl Node {
         self.get_status().await?;
         let url = self.create_client()?.get_dashboard_url();
         self.output.print_result(&json!({ "url": url }), &url)
+    }
+
+    pub(super) async fn reload_config(&self) -> Result<()> {
+        let report: ReloadReport = self.post("/reload", &()).await?;
+        let mut text = match report.applied_keys.join(", ") {
+            keys if keys.is_empty() => "Reloaded; no key that applies at once has changed.".into(),
+            keys => format!("Applied {keys}."),
+        };
+        if !report.restart_keys.is_empty() {
+            text += &format!(" A restart is needed for {}.", report.restart_keys.join(", "));
+        }
+        self.output.print_result(&report, text)
     }
 
     pub(super) async fn write_backup(&self, output_directory: &Path) -> Result<()> {

@@ -11,7 +11,8 @@ use super::node::Node;
 use super::table::{format_milliseconds, format_optional, print_table};
 
 pub(super) async fn print_peers(node: &Node) -> Result<()> {
-    let header = ["PEER", "URL", "LINK", "BACKLOG", "OLDEST", "NEXT RETRY", "LAST ERROR"];
+    let header =
+        ["PEER", "URL", "LINK", "RECEIVED/H", "BACKLOG", "OLDEST", "NEXT RETRY", "LAST ERROR"];
     let empty_note = "This node has not been in contact with a peer since it started.";
     print_table(
         node.output,
@@ -23,6 +24,7 @@ pub(super) async fn print_peers(node: &Node) -> Result<()> {
                 format_optional(report.peer),
                 format_optional(report.url.as_ref()),
                 report.state.clone(),
+                report.link.received_count.to_string(),
                 report.message_count.to_string(),
                 format_milliseconds(report.oldest_age_ms),
                 format_milliseconds(report.link.next_retry_ms),

@@ -64,8 +64,12 @@ pub(super) fn describe_expiry(reason: ExpiryReason) -> &'static str {
     match reason {
         ExpiryReason::Deadline => "the delivery window ended",
         ExpiryReason::AccountNotFound => "the recipient's account does not exist",
-        ExpiryReason::SenderBlocked => "the recipient has blocked this account",
+        ExpiryReason::SenderBlocked => "the recipient or its relay has blocked this account",
         ExpiryReason::AccountClosed => "the recipient's account is closed",
+        ExpiryReason::AccountSuspended => "the home's operator has suspended this account",
+        ExpiryReason::RecipientBlocked => {
+            "the home's operator has blocked the recipient or its relay"
+        }
         ExpiryReason::InvalidSignature => "the sending device's signature is invalid",
     }
 }

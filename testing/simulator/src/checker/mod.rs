@@ -10,8 +10,8 @@ use std::fmt;
 use vireo_core::Output;
 use vireo_protocol::limits::MAX_PAGE_ENTRIES;
 use vireo_protocol::{
-    AccountRequest, AccountResponse, Cursor, ErrorCode, Event, ExpiryReason, MessageStatus,
-    ReadTimeline, Route,
+    AccountId, AccountRequest, AccountResponse, ApiError, Cursor, ErrorCode, Event, ExpiryReason,
+    MessageStatus, ReadTimeline, Route,
 };
 
 use self::idempotency::IdempotencyChecker;
@@ -107,6 +107,17 @@ impl Checkers {
                 );
                 self.outcomes.observe_status(*flow, *key, *status, registers)
             }
+            (Output::CloseSessions { account, error, .. }, _)
+                if error.code == ErrorCode::AccountNotFound =>
+            {
+                self.timelines.erased_accounts.insert(*account);
+                Ok(())
+            }
+            (Output::Reply { result: Err(error), .. }, Some((account, ..)))
+                if self.is_erasure_error(*account, error) =>
+            {
+                Ok(())
+            }
             (Output::Reply { result, .. }, Some((.., AccountRequest::Submit(submit)))) => {
                 self.submits.observe_result(submit, result)?;
                 let Ok(AccountResponse::Saved(status)) = result else { return Ok(()) };
@@ -136,6 +147,11 @@ impl Checkers {
         }
     }
 
+    fn is_erasure_error(&self, account: AccountId, error: &ApiError) -> bool {
+        error.code == ErrorCode::AccountNotFound
+            && self.timelines.erased_accounts.contains(&account)
+    }
+
     /// Checks that the home, whose effects have all been observed, holds the whole account (P5).
     pub fn audit_home(
         &mut self,
@@ -161,6 +177,7 @@ impl Checkers {
                         .map(|entry| entry.position)
                         .filter(|last| *last < page.last_position);
                 }
+                Err(error) if self.is_erasure_error(account, &error) => return Ok(()),
                 result => ensure!(
                     false,
                     LosslessMove,

@@ -1,6 +1,6 @@
 //! P3: positions have no gaps, flows are in key order, and every read agrees with the appends.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use vireo_protocol::{
     AccountId, Cursor, DeviceId, Event, FlowId, MessageKey, TimelineEntry, TimelinePage,
@@ -14,6 +14,8 @@ pub struct OrderChecker {
     timelines: BTreeMap<(AccountId, u64), Timeline>,
     /// An entry that is deleted while it is unreadable still counts against the quota.
     pub has_read_errors: bool,
+    /// The accounts whose erasure has started, which may lose unread entries.
+    pub erased_accounts: BTreeSet<AccountId>,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
@@ -75,6 +77,7 @@ impl OrderChecker {
         let has_read = |position: &u64| trimmed_position <= *position;
         ensure!(
             acknowledged_positions.iter().all(has_read)
+                || self.erased_accounts.contains(&account)
                 || acknowledged_positions.iter().any(has_read)
                     && is_near_quota(&events[first_counted - 1..]),
             ExactlyOnce,

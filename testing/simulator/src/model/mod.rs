@@ -34,6 +34,10 @@ pub struct Bounds {
     /// Changes of the recipient's block of the sender. The last one lifts it.
     #[arg(long, default_value_t = 0)]
     pub block_change_count: u8,
+    /// Decisions of the home of either account: an erasure, the cancellation of the sender's queue,
+    /// or a block of the other relay. A further block or cancellation there lifts the last.
+    #[arg(long, default_value_t = 0)]
+    pub operator_action_count: u8,
     /// Deliveries from which a dishonest home removes `previous_key`, and so skips a message.
     #[arg(long, default_value_t = 0)]
     pub skip_count: u8,

@@ -4,7 +4,7 @@ use std::hash::{Hash, Hasher};
 use std::sync::Arc;
 use std::time::Duration;
 
-use vireo_core::{AdminQuery, Config, Input, Mutant, Output};
+use vireo_core::{AdminQuery, Config, Input, Mutant, Output, Restriction};
 use vireo_protocol::{
     AccountRequest, FlowId, FlowOperation, MessageKey, MessageStatus, PeerMessage,
     RegisterOperation, Route, Submit,
@@ -65,6 +65,14 @@ pub(super) enum Action {
         relay: usize,
     },
     ToggleBlock,
+    Erase {
+        account_index: usize,
+    },
+    /// Adds or lifts a restriction at `relay`.
+    Restrict {
+        relay: usize,
+        restriction: Restriction,
+    },
     Move {
         account_index: usize,
         relay: usize,
@@ -161,6 +169,15 @@ impl State {
             add_action(remaining.message_count, Action::SubmitLowerKey);
         }
         add_action(remaining.block_change_count, Action::ToggleBlock);
+        for account_index in 0..ACCOUNT_COUNT {
+            let relay = get_relay_index(self.get_route(account_index).home);
+            let restriction = Restriction::RelayBlocked(self.get_route(1 - account_index).home);
+            add_action(remaining.operator_action_count, Action::Erase { account_index });
+            add_action(remaining.operator_action_count, Action::Restrict { relay, restriction });
+        }
+        let Route { account, home, .. } = self.get_route(0);
+        let (relay, restriction) = (get_relay_index(home), Restriction::QueueCancelled(account));
+        add_action(remaining.operator_action_count, Action::Restrict { relay, restriction });
         let counts = [
             (remaining.sender_move_count, remaining.sender_offer_count),
             (remaining.recipient_move_count, remaining.recipient_offer_count),
@@ -253,6 +270,20 @@ impl State {
                     request: AccountRequest::SetBlocked { sender: flow.sender, blocked },
                 };
                 self.run_node(get_relay_index(home), Some(input))
+            }
+            Action::Erase { account_index } => {
+                self.remaining.operator_action_count -= 1;
+                let Route { account, home, .. } = self.get_route(account_index);
+                let query = AdminQuery::EraseAccount(account);
+                self.run_node(get_relay_index(home), Some(Input::Admin { request_id: 0, query }))
+            }
+            Action::Restrict { relay, restriction } => {
+                self.remaining.operator_action_count -= 1;
+                let node = Arc::make_mut(&mut self.nodes[relay].value);
+                let is_new = !node.config.restrictions.contains(restriction);
+                let inputs =
+                    node.set_restrictions(is_new.then_some(restriction).into_iter().collect());
+                inputs.into_iter().try_for_each(|input| self.run_node(relay, Some(input)))
             }
             Action::Move { account_index, relay: destination }
             | Action::Recover { account_index, relay: destination } => {

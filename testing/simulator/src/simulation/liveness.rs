@@ -99,6 +99,12 @@ impl Simulation {
                 let is_empty = summary.progress.is_none() && summary.flow_record_count == 0;
                 ensure!(is_stable && is_empty, Liveness, "relay {index} still has {summary:?}");
                 ensure!(
+                    summary.erased_at.is_none()
+                        || (summary.timeline_bytes == 0 && !summary.is_erasing),
+                    Liveness,
+                    "relay {index} has not erased {summary:?}"
+                );
+                ensure!(
                     !is_draining || summary.standby_preferences.is_none(),
                     Liveness,
                     "relay {index} has not drained {summary:?}"

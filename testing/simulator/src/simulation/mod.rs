@@ -8,6 +8,7 @@ mod former_homes;
 mod links;
 mod liveness;
 mod network;
+mod operators;
 mod profile;
 mod relay;
 mod renewal;
@@ -29,6 +30,7 @@ use self::directory::Directory;
 use self::faults::Fault;
 use self::links::{SocketEvent, Sockets};
 use self::network::{Network, Packet};
+use self::operators::Operators;
 use self::profile::Profile;
 use self::relay::Relay;
 use crate::checker::{CheckResult, Checkers};
@@ -91,6 +93,7 @@ struct Simulation {
     network: Network,
     sockets: Sockets,
     clients: Clients,
+    operators: Option<Operators>,
     active_faults: Vec<Fault>,
     checkers: Checkers,
 }
@@ -105,6 +108,7 @@ enum Event {
     StartAction,
     RetryRequests,
     RunDrainStep(usize),
+    RunOperatorStep,
     StartFault,
     EndFault(Fault),
     CheckLiveness,
@@ -113,8 +117,9 @@ enum Event {
 impl Simulation {
     fn new(seed: u64, options: Options) -> Self {
         let mut random = Xoshiro256PlusPlus::seed_from_u64(seed);
-        let profile = Profile::generate(&mut random);
+        let mut profile = Profile::generate(&mut random);
         Self {
+            operators: Operators::generate(seed, &mut profile),
             relays: (0..profile.relay_count)
                 .map(|index| Relay::new(&profile, index, options.mutant))
                 .collect(),
@@ -153,6 +158,7 @@ impl Simulation {
         self.schedule_event(Duration::ZERO, Event::RetryRequests);
         self.schedule_event(Duration::ZERO, Event::StartAction);
         self.schedule_event(Duration::ZERO, Event::StartFault);
+        self.schedule_event(Duration::ZERO, Event::RunOperatorStep);
         self.schedule_event(self.profile.load_duration, Event::CheckLiveness);
         while let Some(((time, _), event)) = self.events.pop_first() {
             self.time = time;
@@ -166,6 +172,7 @@ impl Simulation {
                 Event::StartAction => self.start_action(),
                 Event::RetryRequests => self.retry_requests(),
                 Event::RunDrainStep(index) => self.run_drain_step(index)?,
+                Event::RunOperatorStep => self.run_operator_step()?,
                 Event::StartFault => self.start_fault()?,
                 Event::EndFault(fault) => self.end_fault(fault)?,
                 Event::CheckLiveness if self.check_liveness()? => break,

@@ -4,6 +4,7 @@ mod cache;
 mod cached_table;
 mod collect;
 mod devices;
+mod erasure;
 mod prekeys;
 mod request;
 mod retention;

@@ -21,7 +21,7 @@ pub(crate) fn handle_key_query(
 impl AccountTransaction<'_> {
     fn claim_prekeys(&mut self, query: &KeyQuery) -> RequestResult {
         query.validate()?;
-        if self.header.is_closed {
+        if self.header.is_closed || self.header.is_erased() {
             return Err(create_closed_error(self.id()).into());
         }
         let devices = self.transaction.read_devices(self.storage)?;

@@ -138,6 +138,9 @@ impl AccountTransaction<'_> {
         device: DeviceId,
         request: &AccountRequest,
     ) -> Result<(), RequestError> {
+        if self.header.is_erased() {
+            return Err(self.create_erased_error().into());
+        }
         let is_account_key = device == self.to_key_id();
         match request {
             AccountRequest::GetAccount

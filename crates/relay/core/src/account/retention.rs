@@ -107,6 +107,32 @@ impl AccountTransaction<'_> {
         Ok(is_acknowledged)
     }
 
+    /// Deletes the entries that were appended by `cutoff`, read or not, unless a device has been in
+    /// use since then.
+    pub(super) fn trim_if_inactive(&mut self, cutoff: Timestamp) -> Result {
+        let (mut through, mut end) = (self.header.trimmed_position, self.header.last_position);
+        if through == end {
+            return Ok(());
+        }
+        for device in self.read_active_devices()? {
+            let cursor = self.transaction.read_or_default(&self.storage.cursor_key(device))?;
+            if cursor.last_active_at > cutoff {
+                return Ok(());
+            }
+        }
+        while through < end {
+            let position = (through + end).div_ceil(2);
+            match self.transaction.read_row(&self.storage.timeline_key(position))? {
+                Some(entry) if entry.appended_at <= cutoff => through = position,
+                _ => end = position - 1,
+            }
+        }
+        if through > self.header.trimmed_position {
+            self.arm_trim_timer(self.transaction.runtime.now, through);
+        }
+        Ok(())
+    }
+
     /// Returns the highest position that any device has acknowledged, and the highest that none retains.
     pub(super) fn read_acknowledged_positions(&mut self) -> Result<(u64, u64)> {
         let removed =

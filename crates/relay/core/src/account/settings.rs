@@ -24,9 +24,11 @@ pub(crate) fn check_ephemeral(
     sender: AccountId,
 ) -> Result {
     serve_account(transaction, request_id, id, |account| {
-        if account.header.is_closed {
+        if account.header.is_closed || account.header.is_erased() {
             return Err(create_closed_error(id).into());
-        } else if sender != id && account.is_sender_blocked(sender)? {
+        } else if sender == id {
+            account.check_suspension()?;
+        } else if account.is_sender_blocked(sender)? {
             return Err(ApiError::new(
                 ErrorCode::Unauthorized,
                 format!("{id} has blocked {sender}"),
@@ -142,6 +144,7 @@ impl AccountTransaction<'_> {
     /// A closed account still resolves its saved messages, and its devices can read to the end.
     pub(super) fn close_account(&mut self) -> RequestResult {
         self.header.is_closed = true;
+        self.record_closure_time();
         Ok(AccountResponse::Done)
     }
 }

@@ -122,7 +122,12 @@ impl AccountTransaction<'_> {
 
     /// Appends an `event` other than a message.
     pub fn append_event(&mut self, event: Event) -> Result {
-        self.append_entry(event, false)
+        self.append_entry(event, false)?;
+        // The report of a late verdict names a recipient.
+        if self.header.is_erased() {
+            self.start_purge();
+        }
+        Ok(())
     }
 
     fn append_entry(&mut self, event: Event, is_silent: bool) -> Result {

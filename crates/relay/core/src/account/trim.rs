@@ -169,7 +169,7 @@ impl AccountTransaction<'_> {
     }
 
     /// Reads and deletes one batch of the oldest entries up to `through`.
-    fn read_and_delete_entries(&mut self, through: u64) -> Result {
+    pub(super) fn read_and_delete_entries(&mut self, through: u64) -> Result {
         // No device needs an unreadable entry. It counts against the quota until the timeline is empty.
         match self.read_oldest_entries(through)? {
             Some(entries) => {

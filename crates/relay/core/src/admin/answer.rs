@@ -9,7 +9,7 @@ use super::{
     AccountState, AccountSummary, AdminQuery, AdminResponse, MAX_ADMIN_ROWS, QueuedFlow, Statistics,
 };
 use crate::Result;
-use crate::account::separate_refusal;
+use crate::account::{RequestError, separate_refusal};
 use crate::damage::ignore_damage;
 use crate::placement::Transfers;
 use crate::sender::{Outbox, Scheduler};
@@ -28,16 +28,38 @@ pub(crate) struct QueryHandler<'a> {
 }
 
 impl QueryHandler<'_> {
-    pub fn answer_query(&mut self, query: &AdminQuery) -> Result<AdminResponse> {
+    pub fn answer_query(&mut self, query: &AdminQuery) -> Result<AdminResponse, RequestError> {
         let accounts = match *query {
-            AdminQuery::GetStatistics => return self.collect_statistics(),
-            AdminQuery::ListQueue { peer, ref cursor } => return self.list_queue(peer, cursor),
-            AdminQuery::ListRoutes { after } => return self.list_routes(after),
-            AdminQuery::LocateMessage { sender, key } => return self.locate_message(sender, key),
+            AdminQuery::EraseAccount(account) => {
+                self.erase_account(account)?;
+                BTreeSet::from([account])
+            }
+            AdminQuery::CheckReceived { recipient, sender } => {
+                self.check_received(recipient, sender).map(|()| BTreeSet::new())?
+            }
+            AdminQuery::CheckSent { sender, recipient, home } => {
+                self.check_sent(sender, recipient, home).map(|()| BTreeSet::new())?
+            }
+            AdminQuery::ApplyRetention { after } => return Ok(self.apply_retention(after)?),
+            AdminQuery::Configure(_) => BTreeSet::new(),
+            AdminQuery::CancelQueue(account) => {
+                if let Some(hosting) = self.transaction.find_active_hosting(account)? {
+                    self.transaction.with_account(hosting, |account| {
+                        account.start_purge();
+                        Ok(())
+                    })?;
+                }
+                BTreeSet::from([account])
+            }
+            AdminQuery::GetStatistics => return Ok(self.collect_statistics()?),
+            AdminQuery::ListQueue { peer, ref cursor } => return Ok(self.list_queue(peer, cursor)?),
+            AdminQuery::ListRoutes { after } => return Ok(self.list_routes(after)?),
+            AdminQuery::LocateMessage { sender, key } => {
+                return Ok(self.locate_message(sender, key)?);
+            }
             AdminQuery::DiscardEntries { account, position } => {
-                return self
-                    .discard_entries(account, position)
-                    .map(AdminResponse::DiscardedEntryCount);
+                let entry_count = self.discard_entries(account, position)?;
+                return Ok(AdminResponse::DiscardedEntryCount(entry_count));
             }
             AdminQuery::OfferMove { account, destination } => {
                 self.transfers.with_placement(
@@ -61,6 +83,14 @@ impl QueryHandler<'_> {
             }
         }
         Ok(AdminResponse::Accounts(summaries))
+    }
+
+    pub(super) fn erase_account(&mut self, account: AccountId) -> Result<(), RequestError> {
+        let mut result = Ok(());
+        self.transfers.with_placement(&mut self.transaction, account, |handler, entry| {
+            separate_refusal(handler.erase_account(entry)).map(|refusal| result = refusal)
+        })?;
+        Ok(result?)
     }
 
     fn discard_entries(&mut self, account: AccountId, position: u64) -> Result<u64> {
@@ -96,7 +126,7 @@ impl QueryHandler<'_> {
         Ok(AdminResponse::Statistics(statistics))
     }
 
-    fn list_accounts(
+    pub(super) fn list_accounts(
         &mut self,
         after: Option<AccountId>,
         limit: usize,
@@ -166,12 +196,13 @@ impl QueryHandler<'_> {
             None if entry.pending.is_some() => AccountState::Arriving,
             None => AccountState::Departed,
         };
-        let (standby_routes, standby_preferences, header) = match entry.hosting {
+        let (standby_routes, standby_preferences, header, is_erasing) = match entry.hosting {
             Some(hosting) => self.transaction.with_account(hosting, |account| {
                 Ok((
                     account.read_standby_routes()?,
                     account.read_standby_preferences()?,
                     account.header.clone(),
+                    account.header.is_erased() && account.is_purging()?,
                 ))
             })?,
             None => Default::default(),
@@ -193,6 +224,9 @@ impl QueryHandler<'_> {
             standby_routes,
             standby_preferences,
             damage,
+            is_closed: header.is_closed,
+            erased_at: header.get_erasure_time(),
+            is_erasing,
         }))
     }
 
@@ -216,6 +250,9 @@ impl QueryHandler<'_> {
             standby_routes: Vec::new(),
             standby_preferences: None,
             damage: Some(cause),
+            is_closed: false,
+            erased_at: None,
+            is_erasing: false,
         })
     }
 

@@ -1,6 +1,8 @@
 //! Operators' queries and their results.
 
 mod answer;
+mod reports;
+mod retention;
 mod stored_archives;
 mod stored_routes;
 
@@ -8,12 +10,13 @@ use serde::{Deserialize, Serialize};
 use vireo_protocol::call::UnexpectedResponse;
 use vireo_protocol::{
     AccountId, Blob, CommittedRoute, FlowId, MessageKey, MessageStatus, PlacementStatus, RelayId,
-    Route, Signed, StandbyPreferences,
+    Route, Signed, StandbyPreferences, Timestamp,
 };
 
 pub(crate) use self::answer::QueryHandler;
 pub use self::stored_archives::{UnreadTimelines, find_unread_timelines};
 pub use self::stored_routes::{read_reduced_device_lists, read_stored_routes};
+use crate::Config;
 
 /// The maximum number of rows that one query reads.
 pub const MAX_ADMIN_ROWS: usize = 512;
@@ -64,12 +67,40 @@ pub enum AdminQuery {
         key: MessageKey,
     },
     /// Replaces up to [`MAX_ADMIN_ROWS`] consecutive unreadable timeline entries of an active account
-    /// with `Reset` entries. No other query writes. Answered with `DiscardedEntryCount`.
+    /// with `Reset` entries. Answered with `DiscardedEntryCount`.
     DiscardEntries {
         /// The account.
         account: AccountId,
         /// The position of the first unreadable entry.
         position: u64,
+    },
+    /// Replaces the partition's settings. Answered with an empty `Accounts`.
+    Configure(Box<Config>),
+    /// Starts to expire the account's untransmitted messages, if [`crate::Restriction::QueueCancelled`]
+    /// applies to it. Answered like `GetAccount`.
+    CancelQueue(AccountId),
+    /// Starts to erase the account. Answered like `GetAccount`.
+    EraseAccount(AccountId),
+    /// Fails unless `recipient` is hosted and has a flow from `sender`. Answered with an empty `Accounts`.
+    CheckReceived {
+        /// The account that reports `sender`.
+        recipient: AccountId,
+        /// The reported account.
+        sender: AccountId,
+    },
+    /// Likewise, unless `sender` is hosted and has a flow to `recipient` at `home`.
+    CheckSent {
+        /// The reported account.
+        sender: AccountId,
+        /// The account that reports `sender`.
+        recipient: AccountId,
+        /// The relay that has forwarded the report.
+        home: RelayId,
+    },
+    /// Applies the retention of closed and inactive accounts to one page. Answered with `Cursor`.
+    ApplyRetention {
+        /// The cursor of the previous page.
+        after: Option<AccountId>,
     },
 }
 
@@ -77,6 +108,10 @@ impl AdminQuery {
     pub(crate) fn account(&self) -> Option<AccountId> {
         match self {
             Self::GetAccount(account)
+            | Self::CancelQueue(account)
+            | Self::EraseAccount(account)
+            | Self::CheckReceived { recipient: account, .. }
+            | Self::CheckSent { sender: account, .. }
             | Self::DiscardEntries { account, .. }
             | Self::OfferMove { account, .. }
             | Self::LocateMessage { sender: account, .. } => Some(*account),
@@ -110,6 +145,8 @@ pub enum AdminResponse {
     },
     /// The number of replaced timeline entries.
     DiscardedEntryCount(u64),
+    /// The last account of a page, or none if that is empty.
+    Cursor(Option<AccountId>),
     /// Where a message is.
     Message {
         /// Its status, or none if this relay does not host the sender or has no record of the key.
@@ -197,6 +234,15 @@ pub struct AccountSummary {
     pub standby_preferences: Option<StandbyPreferences>,
     /// What is unreadable, in state `Damaged`.
     pub damage: Option<String>,
+    /// Whether its user has closed it.
+    #[serde(default)]
+    pub is_closed: bool,
+    /// When its content was erased.
+    #[serde(default)]
+    pub erased_at: Option<Timestamp>,
+    /// Whether that erasure has rows left to delete.
+    #[serde(default)]
+    pub is_erasing: bool,
 }
 
 impl AccountSummary {

@@ -50,6 +50,13 @@ impl PlacementHandler<'_> {
         self.transaction.adjust_counters(route.account, 1, header.outbox_count.cast_signed())?;
         let rule = match stage {
             Stage::Imported(_) => {
+                // Only an operator has erased an open account, and its user continues it here.
+                if header.is_erased() && !header.is_closed && !route.standby {
+                    self.transaction.with_account(hosting, |account| {
+                        account.header.set_erasure_time(None);
+                        Ok(())
+                    })?;
+                }
                 self.restart_timers(hosting)?;
                 Rule::MovedIn
             }
@@ -80,6 +87,7 @@ impl PlacementHandler<'_> {
             if account.header.outbox_count > 0 {
                 account.arm_timer(TimerKind::Resume, account.transaction.runtime.now);
             }
+            account.start_purge();
             Ok(())
         })
     }

@@ -10,7 +10,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use strum::VariantArray;
 use vireo_protocol::{
-    AccountId, Chunk, Digest, Pull, PullResult, RegisterOperation, RelayId, Release, Row,
+    AccountId, Chunk, Digest, Pull, PullResult, RegisterOperation, RelayId, Release, Row, Version3,
 };
 use vireo_state::{ReadError, ScanLimit};
 
@@ -301,7 +301,7 @@ impl PlacementHandler<'_> {
         let (rows, header) = self.transaction.with_account(hosting, |account| {
             Ok((account.read_changed_rows(&mut export), account.header.clone()))
         })?;
-        let rows = match rows {
+        let mut rows = match rows {
             Ok(rows) => rows,
             Err(row) => return self.handle_export_error(hosting, row).map(|()| None),
         };
@@ -309,6 +309,9 @@ impl PlacementHandler<'_> {
             return Ok(None);
         }
         self.export_failure = None;
+        if export.protocol_version < 4 {
+            rows.iter_mut().for_each(Version3::convert_to_version_3);
+        }
         let is_complete = export.record_chunk(&rows);
         if hosting.fence_epoch.is_none() {
             self.transaction.record_rule(Rule::ChunkPreCopied);

@@ -3,6 +3,7 @@
 mod consistency;
 mod copy;
 mod deferred_claim;
+mod erasure;
 mod export;
 mod import;
 mod offer;

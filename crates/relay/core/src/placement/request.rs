@@ -91,6 +91,7 @@ impl PlacementHandler<'_> {
         if is_pending || find_outcome(entry, route).is_some() {
             return Ok(());
         }
+        self.check_restrictions(entry)?;
         if self.transaction.runtime.is_draining && !is_renewal(entry, route) {
             return Err(create_draining_error().into());
         }

@@ -4,6 +4,7 @@ use vireo_protocol::{Envelope, ExpiryReason, MessageKey, Verdict};
 
 use super::IncomingFlow;
 use crate::store::FlowRecord;
+use crate::transaction::Transaction;
 use crate::{Result, Rule};
 
 impl IncomingFlow<'_, '_> {
@@ -73,6 +74,10 @@ impl IncomingFlow<'_, '_> {
             self.record.delivered_through = key;
             self.record_verdict(Rule::DeliverAppended, Verdict::Delivered)
         };
+        if self.id.sender != self.id.recipient {
+            let Transaction { host, runtime, .. } = &mut self.account.transaction;
+            host.record_delivery(self.id.sender, self.sender_home, runtime.uptime);
+        }
         self.save_record();
         Ok(verdict)
     }
@@ -107,10 +112,14 @@ impl IncomingFlow<'_, '_> {
     fn find_refusal_reason(&mut self, envelope: &Envelope) -> Result<Option<ExpiryReason>> {
         // An account's devices coordinate through its messages to itself.
         let is_own = self.id.sender == self.id.recipient;
-        if self.account.header.is_closed && !(is_own && envelope.message.is_notice()) {
+        let header = &self.account.header;
+        if header.is_erased() || (header.is_closed && !(is_own && envelope.message.is_notice())) {
             return Ok(Some(ExpiryReason::AccountClosed));
         }
-        let is_blocked = !is_own && self.account.is_sender_blocked(self.id.sender)?;
+        let restrictions = &self.account.transaction.config.restrictions;
+        let is_blocked = !is_own
+            && (restrictions.is_blocked(self.id.sender, self.sender_home)
+                || self.account.is_sender_blocked(self.id.sender)?);
         Ok(is_blocked.then_some(ExpiryReason::SenderBlocked))
     }
 }

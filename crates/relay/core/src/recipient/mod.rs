@@ -61,6 +61,7 @@ struct IncomingFlow<'f, 'a> {
     is_stored: bool,
     /// Whether this relay is also the sender's home.
     is_local: bool,
+    sender_home: RelayId,
 }
 
 /// The result of a flow request.
@@ -197,8 +198,9 @@ fn apply_flow_request(
         }
     }
     record.sender_route_rank = request.sender_route.rank();
-    let is_local = request.sender_route.home == account.transaction.config.relay;
-    let mut flow = IncomingFlow { account, id, record, is_stored, is_local };
+    let sender_home = request.sender_route.home;
+    let is_local = sender_home == account.transaction.config.relay;
+    let mut flow = IncomingFlow { account, id, record, is_stored, is_local, sender_home };
     Ok(match request.operation {
         FlowOperation::Deliver { ref envelope, previous_key, .. } => {
             Decision::Reply(flow.deliver_message(envelope, previous_key)?)

@@ -227,7 +227,7 @@ impl Outbox<'_, '_> {
     }
 
     /// Until its probe is answered, this includes the keys that earlier incarnations may have sent.
-    fn get_transmitted_through(&mut self) -> Result<MessageKey> {
+    pub(super) fn get_transmitted_through(&mut self) -> Result<MessageKey> {
         #[cfg(feature = "mutants")]
         if crate::Mutant::ExpireTransmitted.is_enabled(&self.account.transaction) {
             return Ok(MessageKey::MIN);
@@ -250,7 +250,7 @@ impl Outbox<'_, '_> {
 
 /// Visits a bounded number of flows with unresolved messages after `cursor`. Returns the cursor
 /// if more may follow.
-fn visit_pending_flows(
+pub(super) fn visit_pending_flows(
     account: &mut AccountTransaction<'_>,
     mut cursor: Bytes,
     mut visit: impl FnMut(&mut Outbox<'_, '_>) -> Result,

@@ -13,6 +13,7 @@ mod submit;
 mod transmit;
 mod unsent;
 mod verdict;
+mod withdrawal;
 
 pub(crate) use outbox::Outbox;
 pub(crate) use scheduler::Scheduler;

@@ -73,6 +73,9 @@ impl Scheduler {
         if let Some(refusal) = account.check_capacity(&envelope.message)? {
             return account.refuse_submit(key, refusal);
         }
+        if envelope.message.flow.recipient != account.id() {
+            account.admit_messages(1, u32::from(last_key == MessageKey::MIN))?;
+        }
         // 8.
         let extensions =
             submit.get_recipient_tag().map(DeliverExtension::Tag).into_iter().collect();

@@ -151,6 +151,10 @@ impl Scheduler {
         destination: Destination,
     ) -> Result {
         let id = outbox.id;
+        if outbox.withdraw_if_restricted(destination.home)? > 0 {
+            self.mark_ready(id);
+            return Ok(());
+        }
         let LoadedFlow { ref in_flight, window, cancelled_through, .. } = *self.get_loaded_flow(id);
         let in_flight_count = in_flight.len();
         let is_faulty =

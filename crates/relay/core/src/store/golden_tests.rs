@@ -113,6 +113,7 @@ fn format_account_rows() -> Vec<String> {
         has_push_subscriptions: true,
         is_closed: false,
         timers: [None, Some(TIME), None, None],
+        extensions: Default::default(),
     };
     let devices =
         vec![Device { id: DEVICE, encryption_key: EncryptionKey([0x29; 32]), revoked: false }];

@@ -101,8 +101,11 @@ pub struct LinkStatus {
     pub is_connected: bool,
     /// Whether the operator has paused the peer.
     pub is_paused: bool,
-    /// Whether the peer is on the blocklist.
+    /// Whether `admin block` or `peers.blocklist` names the peer.
     pub is_blocked: bool,
+    /// The peer's deliveries in the last hour, refused ones included.
+    #[serde(default)]
+    pub received_count: u64,
     /// Why the link last failed, unless it has been opened since.
     pub last_error: Option<String>,
     /// The time until the next attempt to open the link.

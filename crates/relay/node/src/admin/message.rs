@@ -51,8 +51,10 @@ fn explain_status(status: MessageStatus) -> &'static str {
         MessageStatus::Expired(reason) => match reason {
             ExpiryReason::Deadline => "its delivery window ended",
             ExpiryReason::AccountNotFound => "the recipient is not registered",
-            ExpiryReason::SenderBlocked => "the recipient has blocked the sender",
-            ExpiryReason::AccountClosed => "the recipient has closed the account",
+            ExpiryReason::SenderBlocked => "the recipient or its operator has blocked the sender",
+            ExpiryReason::AccountClosed => "the recipient's account is closed or deleted",
+            ExpiryReason::AccountSuspended => "the sender was suspended or deleted",
+            ExpiryReason::RecipientBlocked => "the recipient or its home was blocked",
             ExpiryReason::InvalidSignature => "the device's signature is invalid",
         },
     }
@@ -64,7 +66,9 @@ fn explain_delay(backend: &dyn Backend, flow: &QueuedFlow, key: MessageKey) -> S
     };
     let link = backend.list_links().into_iter().find(|(id, _)| *id == peer);
     let cause = match link.map(|(_, link)| link).unwrap_or_default() {
-        LinkStatus { is_blocked: true, .. } => "is in peers.blocklist".into(),
+        LinkStatus { is_blocked: true, .. } => {
+            "is blocked, by `admin block` or peers.blocklist".into()
+        }
         LinkStatus { is_paused: true, .. } => "is paused; `vireo admin resume` resumes it".into(),
         LinkStatus { is_connected: false, last_error: Some(error), .. } => {
             format!("is unreachable: {error}")

@@ -85,6 +85,7 @@ async fn refuse_blocked_change(
         "/backup",
         "/mirror/declare-lost",
         "/peers/{peer}/retry",
+        "/reload",
         "/replication/remove",
         "/replication/transfer",
     ];

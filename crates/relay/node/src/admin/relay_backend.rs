@@ -74,17 +74,22 @@ impl crate::admin::Backend for Relay {
     }
 
     fn list_links(&self) -> Vec<(RelayId, LinkStatus)> {
+        let Ok(leader) = self.get_leader() else { return Vec::new() };
         let describe_link = |peer: PeerStatus| {
+            let activity = leader.moderation.activity.iter();
             let link = LinkStatus {
                 is_connected: peer.state == LinkState::Up,
                 is_paused: peer.is_paused,
-                is_blocked: self.config.peers.blocklist.contains(&peer.id),
+                is_blocked: leader.is_relay_blocked(peer.id),
+                received_count: activity
+                    .map(|counts| counts.lock().count_deliveries(peer.id))
+                    .sum(),
                 last_error: peer.last_error.filter(|_| peer.state == LinkState::Unreachable),
                 next_retry_ms: peer.retry_delay.map(|delay| delay.as_millis() as u64),
             };
             (peer.id, link)
         };
-        self.get_leader().iter().flat_map(|leader| leader.list_peers()).map(describe_link).collect()
+        leader.list_peers().into_iter().map(describe_link).collect()
     }
 
     fn get_peer_url(&self, peer: RelayId) -> Option<String> {

@@ -5,7 +5,8 @@ use std::sync::Arc;
 use futures_util::future::BoxFuture;
 use vireo_protocol::{
     AccountId, AccountRequest, ApiError, DeviceId, EncryptedTagKey, Ephemeral, InitialSettings,
-    KeyBundle, KeyQuery, MoveOrRecover, Placement, Receipt, RelayId, RelayInfo, Signed, Timestamp,
+    KeyBundle, KeyQuery, MoveOrRecover, Placement, Receipt, RelayId, RelayInfo, Report, Signed,
+    Timestamp,
 };
 
 use crate::api::{Invites, Reply, Sessions};
@@ -72,6 +73,13 @@ pub trait Backend: Send + Sync + 'static {
 
     /// Forwards an ephemeral message to its recipient's home.
     fn send_ephemeral(&self, message: Signed<Ephemeral>) -> BoxFuture<'_, Result<(), ApiError>>;
+
+    /// Stores a report, and passes it to the home of the reported account if that answers.
+    fn report_sender(
+        &self,
+        reporter: AccountId,
+        report: Report,
+    ) -> BoxFuture<'_, Result<(), ApiError>>;
 
     /// Returns the newest receipt, if the relay has one.
     fn get_receipt(&self) -> Option<Signed<Receipt>>;

@@ -165,6 +165,22 @@ pub struct RateLimitConfig {
     pub address_requests_per_second: NonZeroU32,
     /// Open connections of one such address. Behind a reverse proxy, the proxy must limit them.
     pub address_connections: NonZeroU32,
+    /// Registrations from one such address. See [`Self::apply_open_defaults`].
+    pub address_registrations_per_hour: Option<NonZeroU32>,
+    /// The flows that one account starts, each from one of its devices to one recipient.
+    pub new_recipients_per_hour: Option<NonZeroU32>,
+}
+
+impl RateLimitConfig {
+    /// Sets the hourly limits that are absent, if anyone can register. They allow a school class
+    /// behind one address, and five groups of 1,000.
+    pub(crate) fn apply_open_defaults(&mut self, admission: &AdmissionConfig) {
+        if admission.registrations == AdmissionPolicy::Open {
+            self.address_registrations_per_hour =
+                self.address_registrations_per_hour.or(NonZeroU32::new(100));
+            self.new_recipients_per_hour = self.new_recipients_per_hour.or(NonZeroU32::new(5000));
+        }
+    }
 }
 
 impl Default for RateLimitConfig {
@@ -177,6 +193,8 @@ impl Default for RateLimitConfig {
                 account_key_queries_per_second: NonZeroU32::new(500).unwrap(),
                 address_requests_per_second: NonZeroU32::new(500).unwrap(),
                 address_connections: NonZeroU32::new(2000).unwrap(),
+                address_registrations_per_hour: None,
+                new_recipients_per_hour: None,
             }
         }
     }

@@ -59,9 +59,7 @@ impl Dispatcher {
         info: RelayInfo,
     ) -> Self {
         let nonce = Nonce(rand::random());
-        if client.protocol_version >= 4 {
-            session.accept_ephemerals();
-        }
+        session.set_protocol_version(client.protocol_version);
         session.send_frame(&RelayFrame::Hello { info, nonce });
         let login = LoginState::Anonymous;
         Self { service, session, client, nonce, login, sent_receipt: None, upload_slot: None }
@@ -222,13 +220,19 @@ impl Dispatcher {
             {
                 rate_limits.check_tag_key_query(self.get_caller()?)?
             }
+            Request::Report(_) => rate_limits.check_request(self.get_caller()?)?,
+            Request::Place { ref placement, .. } | Request::Recover { ref placement, .. } => {
+                rate_limits.check_address(self.client.address)?;
+                self.service.check_registration(self.client.address, placement)?
+            }
             _ => rate_limits.check_address(self.client.address)?,
         }
         // The reservation bounds the number of these tasks.
         self.session.reserve_bytes(reserved_bytes);
         let (service, session) = (self.service.clone(), self.session.clone());
+        let caller = self.get_caller();
         tokio::spawn(async move {
-            let result = run_relay_request(&service, request).await;
+            let result = run_relay_request(&service, caller, request).await;
             session.send_response(request_id, reserved_bytes, result);
         });
         Ok(())
@@ -294,7 +298,11 @@ async fn log_in(
 }
 
 /// Runs an authorized request that does not concern the logged-in account.
-async fn run_relay_request(service: &Service, request: Request) -> Result<Response, ApiError> {
+async fn run_relay_request(
+    service: &Service,
+    caller: Result<Caller, ApiError>,
+    request: Request,
+) -> Result<Response, ApiError> {
     Ok(match request {
         Request::GetKeys(query) => {
             Response::Account(AccountResponse::Keys(service.backend.get_keys(query).await?))
@@ -318,6 +326,10 @@ async fn run_relay_request(service: &Service, request: Request) -> Result<Respon
         }
         Request::SendEphemeral(message) => {
             service.backend.send_ephemeral(*message).await?;
+            Response::Account(AccountResponse::Done)
+        }
+        Request::Report(report) => {
+            service.report_sender(caller?, report).await?;
             Response::Account(AccountResponse::Done)
         }
         Request::GetTime => Response::Time(service.backend.get_info()?.time),

@@ -88,7 +88,7 @@ pub(crate) async fn accept_connections(
     tls_config: Option<Arc<ServerConfig>>,
     router: Router,
     connection_limit: usize,
-    address_limit: Option<NonZeroU32>,
+    get_address_limit: impl Fn() -> Option<NonZeroU32>,
     metrics: Arc<ApiMetrics>,
 ) {
     let permits = Arc::new(Semaphore::new(connection_limit));
@@ -112,7 +112,7 @@ pub(crate) async fn accept_connections(
         let count = *address_counts.entry(prefix).and_modify(|count| *count += 1).or_insert(1);
         let (address_counts, metrics) = (address_counts.clone(), metrics.clone());
         let permit = ConnectionPermit { _permit: permit, prefix, address_counts, metrics };
-        if address_limit.is_some_and(|limit| count > limit.get()) {
+        if get_address_limit().is_some_and(|limit| count > limit.get()) {
             permit.metrics.count_refusal(ErrorCode::RateLimited);
             continue;
         }

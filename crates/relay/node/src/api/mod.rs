@@ -46,18 +46,18 @@ pub use crate::api::http::extract;
 pub use crate::api::http::problem::Problem;
 pub use crate::api::invites::{CreatedInvite, Invite, InviteOptions, Invites};
 pub use crate::api::listener::get_connection_limit;
+pub(crate) use crate::api::rate_limit::RateLimits;
 pub use crate::api::reply::Reply;
 use crate::api::service::Service;
 pub use crate::api::sessions::Sessions;
+pub(crate) use crate::api::tls::load_valid_certificate;
+use crate::settings::Settings;
 
 /// The settings and the shared handles that [`serve`] needs.
 pub struct ServerOptions {
     /// The `[api]` section.
     pub api: ApiConfig,
-    /// The `[admission]` section.
-    pub admission: AdmissionConfig,
-    /// The `[rate_limits]` section.
-    pub rate_limits: RateLimitConfig,
+    pub(crate) settings: Arc<Settings>,
     /// The addresses to which wake-ups may be sent.
     pub dial_policy: DialPolicy,
     /// Where the keys of TLS session tickets are stored.
@@ -78,8 +78,11 @@ pub async fn serve(options: ServerOptions, backend: Arc<dyn Backend>) -> anyhow:
     let listener = listener::bind_listener(options.api.listen).context("api.listen")?;
     let connection_limit = get_connection_limit(&options.api);
     // Behind a reverse proxy, every connection comes from one address.
-    let address_limit = (options.rate_limits.enabled && tls_config.is_some())
-        .then_some(options.rate_limits.address_connections);
+    let (settings, is_proxied) = (options.settings.clone(), tls_config.is_none());
+    let address_limit = || {
+        let limits = &settings.get_config().rate_limits;
+        (limits.enabled && !is_proxied).then_some(limits.address_connections)
+    };
     let service = Arc::new(Service::new(options, backend)?);
     tasks.spawn(wake_ups::send_wake_ups(service.clone()));
     tasks.spawn(remove_idle_rate_limits(service.clone()));

@@ -3,9 +3,12 @@
 use std::hash::Hash;
 use std::net::IpAddr;
 use std::num::NonZeroU32;
+use std::sync::Arc;
 
+use arc_swap::ArcSwapOption;
 use governor::clock::Clock;
 use governor::{DefaultKeyedRateLimiter, Quota};
+use quick_cache::sync::Cache;
 use vireo_protocol::{AccountId, ApiError, DeviceId, ErrorCode};
 use vireo_transport::get_prefix;
 
@@ -19,18 +22,56 @@ pub(crate) struct RateLimits {
     /// Separate, because a message waits for its key query and never for a tag key.
     tag_key_queries: Limit<AccountId>,
     addresses: Limit<IpAddr>,
+    registrations: Limit<IpAddr>,
+    counted_registrations: Cache<(IpAddr, AccountId), ()>,
+    reports: Limit<AccountId>,
 }
 
 impl RateLimits {
     pub(crate) fn new(config: &RateLimitConfig) -> Self {
-        let enabled = config.enabled;
-        Self {
-            devices: Limit::new(enabled, config.device_requests_per_second),
-            accounts: Limit::new(enabled, config.account_requests_per_second),
-            key_queries: Limit::new(enabled, config.account_key_queries_per_second),
-            tag_key_queries: Limit::new(enabled, config.account_key_queries_per_second),
-            addresses: Limit::new(enabled, config.address_requests_per_second),
+        let limits = Self {
+            devices: Limit::default(),
+            accounts: Limit::default(),
+            key_queries: Limit::default(),
+            tag_key_queries: Limit::default(),
+            addresses: Limit::default(),
+            registrations: Limit::default(),
+            counted_registrations: Cache::new(MAX_COUNTED_REGISTRATIONS),
+            reports: Limit::default(),
+        };
+        limits.set_config(config);
+        limits
+    }
+
+    /// A limit that does not change keeps its state.
+    pub(crate) fn set_config(&self, config: &RateLimitConfig) {
+        let per_second = |count| config.enabled.then_some(Rate::PerSecond(count));
+        let per_hour = |count: Option<_>| count.filter(|_| config.enabled).map(Rate::PerHour);
+        self.devices.set_rate(per_second(config.device_requests_per_second));
+        self.accounts.set_rate(per_second(config.account_requests_per_second));
+        self.key_queries.set_rate(per_second(config.account_key_queries_per_second));
+        self.tag_key_queries.set_rate(per_second(config.account_key_queries_per_second));
+        self.addresses.set_rate(per_second(config.address_requests_per_second));
+        self.registrations.set_rate(per_hour(config.address_registrations_per_hour));
+        self.reports.set_rate(per_hour(NonZeroU32::new(MAX_REPORTS_PER_HOUR)));
+    }
+
+    /// Counts each account once, because its device repeats the request until that is complete.
+    pub(crate) fn check_registration(
+        &self,
+        address: IpAddr,
+        account: AccountId,
+    ) -> Result<(), ApiError> {
+        let key = (get_prefix(address), account);
+        if self.counted_registrations.get(&key).is_none() {
+            self.registrations.check_key(&key.0, "registrations from this address")?;
+            self.counted_registrations.insert(key, ());
         }
+        Ok(())
+    }
+
+    pub(crate) fn check_report(&self, caller: Caller) -> Result<(), ApiError> {
+        self.reports.check_key(&caller.account, "reports of this account")
     }
 
     pub(crate) fn check_request(&self, caller: Caller) -> Result<(), ApiError> {
@@ -59,38 +100,67 @@ impl RateLimits {
         self.key_queries.remove_idle_keys();
         self.tag_key_queries.remove_idle_keys();
         self.addresses.remove_idle_keys();
+        self.registrations.remove_idle_keys();
+        self.reports.remove_idle_keys();
     }
 }
 
-struct Limit<K: Clone + Eq + Hash> {
-    rate: NonZeroU32,
-    limiter: Option<DefaultKeyedRateLimiter<K>>,
+/// Empty if the limit does not apply.
+struct Limit<K: Clone + Eq + Hash>(ArcSwapOption<(Rate, DefaultKeyedRateLimiter<K>)>);
+
+#[derive(Clone, Copy, PartialEq)]
+enum Rate {
+    PerSecond(NonZeroU32),
+    PerHour(NonZeroU32),
+}
+
+impl<K: Clone + Eq + Hash> Default for Limit<K> {
+    fn default() -> Self {
+        Self(ArcSwapOption::empty())
+    }
 }
 
 impl<K: Clone + Eq + Hash> Limit<K> {
-    fn new(enabled: bool, rate: NonZeroU32) -> Self {
-        let quota = Quota::per_second(rate).allow_burst(rate.saturating_mul(BURST_SECONDS));
-        Self { rate, limiter: enabled.then(|| DefaultKeyedRateLimiter::keyed(quota)) }
+    fn set_rate(&self, rate: Option<Rate>) {
+        let create_limiter = |rate| {
+            let quota = match rate {
+                Rate::PerSecond(count) => {
+                    Quota::per_second(count).allow_burst(count.saturating_mul(BURST_SECONDS))
+                }
+                Rate::PerHour(count) => Quota::per_hour(count),
+            };
+            Arc::new((rate, DefaultKeyedRateLimiter::keyed(quota)))
+        };
+        if self.0.load().as_ref().map(|limit| limit.0) != rate {
+            self.0.store(rate.map(create_limiter));
+        }
     }
 
     fn check_key(&self, key: &K, description: &str) -> Result<(), ApiError> {
-        let Some(limiter) = &self.limiter else { return Ok(()) };
+        let limit = self.0.load();
+        let Some((rate, limiter)) = limit.as_deref() else { return Ok(()) };
         limiter.check_key(key).map_err(|refusal| {
             let delay = refusal.wait_time_from(limiter.clock().now());
-            let detail = format!("the {description} exceed {} per second", self.rate);
+            let detail = match rate {
+                Rate::PerSecond(count) => format!("the {description} exceed {count} per second"),
+                Rate::PerHour(count) => format!("the {description} exceed {count} per hour"),
+            };
             ApiError::new(ErrorCode::RateLimited, detail)
                 .with_retry_after_ms(delay.as_millis() as u32 + RETRY_MARGIN_MS)
         })
     }
 
     fn remove_idle_keys(&self) {
-        if let Some(limiter) = &self.limiter {
+        if let Some((_, limiter)) = self.0.load().as_deref() {
             limiter.retain_recent();
             limiter.shrink_to_fit();
         }
     }
 }
 
+/// Each report costs a commit, and a connection to the sender's home.
+const MAX_REPORTS_PER_HOUR: u32 = 100;
+const MAX_COUNTED_REGISTRATIONS: usize = 4096;
 const BURST_SECONDS: NonZeroU32 = NonZeroU32::new(10).unwrap();
 /// Lets more than one request pass when a client retries a pipeline.
 const RETRY_MARGIN_MS: u32 = 100;
@@ -98,6 +168,26 @@ const RETRY_MARGIN_MS: u32 = 100;
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn open_relay_counts_each_registration_of_an_address_once() {
+        use crate::api::{AdmissionConfig, AdmissionPolicy};
+        for (registrations, expected) in
+            [(AdmissionPolicy::Open, 100), (AdmissionPolicy::Invite, 200)]
+        {
+            let mut config = RateLimitConfig::default();
+            config.apply_open_defaults(&AdmissionConfig { registrations, ..Default::default() });
+            let limits = RateLimits::new(&config);
+            let check = |host, index| {
+                limits.check_registration([192, 0, 2, host].into(), AccountId([index; 32])).is_ok()
+            };
+            let admitted = (0..200).filter(|&index| check(1, index) && check(1, index));
+            assert_eq!(admitted.count(), expected);
+            assert!(check(2, 200));
+            limits.set_config(&config);
+            assert_eq!(check(1, 201), registrations == AdmissionPolicy::Invite);
+        }
+    }
 
     #[test]
     fn addresses_of_one_ipv6_prefix_share_a_limit() {

@@ -1,13 +1,14 @@
 //! The operations that the HTTP API and the WebSocket share.
 
+use std::net::IpAddr;
 use std::sync::Arc;
 
 use vireo_directory_client::{DescriptorCache, DirectoryClient};
-use vireo_protocol::call::AccountCall;
+use vireo_protocol::call::{self, AccountCall};
 use vireo_protocol::{
     AccountId, AccountRequest, AccountResponse, ApiError, CommittedRoute, ErrorCode, FederationId,
     InitialSettings, MoveOrRecover, Placement, PlacementStatus, Receipt, RelayDescriptor, RelayId,
-    Response, Signed, Verify, check_standby_route_count, has_small_order,
+    Report, Response, Signed, Verify, check_standby_route_count, has_small_order,
 };
 
 use crate::api::login::{Authenticator, Caller};
@@ -17,17 +18,18 @@ use crate::api::rate_limit::RateLimits;
 use crate::api::uploads::AnonymousUploads;
 use crate::api::wake_ups::ExpiredEndpoints;
 use crate::api::web_push::PushClient;
-use crate::api::{AdmissionConfig, AdmissionPolicy, Backend, Reply, ServerOptions};
+use crate::api::{AdmissionPolicy, Backend, Reply, ServerOptions};
+use crate::settings::Settings;
 
 pub(crate) struct Service {
     pub backend: Arc<dyn Backend>,
     pub authenticator: Authenticator,
-    pub rate_limits: RateLimits,
+    pub rate_limits: Arc<RateLimits>,
     pub push_client: PushClient,
     pub expired_endpoints: ExpiredEndpoints,
     pub(crate) relay: RelayId,
     federation: FederationId,
-    admission: AdmissionConfig,
+    settings: Arc<Settings>,
     directory: DirectoryClient,
     descriptors: DescriptorCache,
     pub anonymous_uploads: AnonymousUploads,
@@ -42,12 +44,12 @@ impl Service {
         Ok(Self {
             backend,
             authenticator: Authenticator::new(&options.relay_key, federation),
-            rate_limits: RateLimits::new(&options.rate_limits),
+            rate_limits: options.settings.rate_limits.clone(),
             push_client: PushClient::new(options.dial_policy, options.api.url)?,
             expired_endpoints: ExpiredEndpoints::new(),
             relay: options.relay_key.to_id(),
             federation,
-            admission: options.admission,
+            settings: options.settings,
             directory: options.directory,
             descriptors: options.descriptors,
             anonymous_uploads: AnonymousUploads::default(),
@@ -90,6 +92,29 @@ impl Service {
         let (reply, response) = Reply::channel();
         self.backend.send_placement(placement, settings, reply);
         Ok(Response::Account(response.await?).into_placement()?)
+    }
+
+    /// Applies the limit on registrations, if `placement` is one.
+    pub(crate) fn check_registration(
+        &self,
+        address: IpAddr,
+        placement: &Placement,
+    ) -> Result<(), ApiError> {
+        match (placement.route.version, placement.route.hop) {
+            (1, None) => self.rate_limits.check_registration(address, placement.route.account),
+            _ => Ok(()),
+        }
+    }
+
+    pub(crate) async fn report_sender(
+        &self,
+        caller: Caller,
+        report: Report,
+    ) -> Result<(), ApiError> {
+        self.rate_limits.check_report(caller)?;
+        // A token can outlive the device's revocation, which only the partition knows of.
+        self.call_partition(caller, call::get_account()).await?;
+        self.backend.report_sender(caller.account, report).await
     }
 
     pub(crate) async fn move_or_recover(
@@ -168,11 +193,11 @@ impl Service {
             // Bounds the signatures to verify.
             check_standby_route_count(&initial_state.standby_routes)?;
         }
-        let route = placement.route.record;
+        let (route, admission) = (placement.route.record, &self.settings.get_config().admission);
         // A hop is a move that keeps the version.
         let (policy, subject) = match (route.version, route.hop) {
-            (1, None) => (self.admission.registrations, "new accounts"),
-            _ => (self.admission.moves, "accounts from other relays"),
+            (1, None) => (admission.registrations, "new accounts"),
+            _ => (admission.moves, "accounts from other relays"),
         };
         if policy == AdmissionPolicy::Open {
             return Ok(());
@@ -196,7 +221,7 @@ impl Service {
         };
         if let Some(current) = self.admission_lookups.run_lookup(look_up_route).await?
             && (current.home == self.relay
-                || self.admission.moves_from.contains(&current.home)
+                || admission.moves_from.contains(&current.home)
                 || (policy == AdmissionPolicy::Invite
                     && self.backend.get_invites()?.may_return(&current)))
         {

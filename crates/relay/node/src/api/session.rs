@@ -1,5 +1,6 @@
 //! The send queue and the subscription of one connection, which partitions fill without blocking.
 
+use std::borrow::Cow;
 use std::future::poll_fn;
 use std::sync::Arc;
 use std::task::{Poll, Waker};
@@ -11,7 +12,7 @@ use tungstenite::protocol::frame::coding::{CloseCode, Control, Data, OpCode};
 use vireo_protocol::limits::MAX_FRAME_BYTES;
 use vireo_protocol::{
     ApiError, Cursor, ErrorCode, MAX_NOTIFICATION_DELAY, NOTIFICATION_REQUEST_ID, RelayFrame,
-    Response, TimelineEntry, TimelinePage,
+    Response, TimelineEntry, TimelinePage, Version3,
 };
 
 use crate::api::framing::{append_frame, append_message};
@@ -228,14 +229,14 @@ impl Session {
         queue.wake_connection();
     }
 
-    pub(crate) fn accept_ephemerals(&self) {
-        self.queue.lock().accepts_ephemerals = true;
+    pub(crate) fn set_protocol_version(&self, version: u32) {
+        self.queue.lock().is_version_3 = version < 4;
     }
 
     /// Pushes the encoded `frame` to a subscribed device that keeps up.
     pub(crate) fn push_ephemeral(&self, frame: &[u8]) {
         self.update_queue(|queue| {
-            if queue.accepts_ephemerals
+            if !queue.is_version_3
                 && queue.subscription.is_some()
                 && queue.output.len() < MAX_BYTES_BEFORE_EPHEMERAL
             {
@@ -298,8 +299,7 @@ struct SendQueue {
     /// Whether a change has found no `waker`, since the last [`Session::poll_action`].
     has_changed: bool,
     waker: Option<Waker>,
-    /// Whether the device knows `RelayFrame::Ephemeral`.
-    accepts_ephemerals: bool,
+    is_version_3: bool,
 }
 
 struct Subscription {
@@ -382,7 +382,7 @@ impl SendQueue {
     fn hold_frame(&mut self, frame: &RelayFrame) -> bool {
         let can_hold = self.output.len() < MAX_HELD_BYTES && self.has_capacity();
         if can_hold {
-            append_frame(&mut self.output, frame);
+            self.encode_frame(frame);
         }
         can_hold
     }
@@ -390,8 +390,16 @@ impl SendQueue {
     fn append_frame(&mut self, frame: &RelayFrame) {
         if !self.is_closed {
             self.is_output_due = true;
-            append_frame(&mut self.output, frame);
+            self.encode_frame(frame);
         }
+    }
+
+    fn encode_frame(&mut self, frame: &RelayFrame) {
+        let mut frame = Cow::Borrowed(frame);
+        if self.is_version_3 {
+            frame.to_mut().convert_to_version_3();
+        }
+        append_frame(&mut self.output, &frame);
     }
 
     fn append_message(&mut self, opcode: OpCode, payload: &[u8]) {

@@ -8,7 +8,6 @@ use std::time::Duration;
 
 use anyhow::Context;
 use futures_util::{Stream, StreamExt};
-use parking_lot::RwLock;
 use prometheus_client::metrics::gauge::Gauge;
 use rustls::ServerConfig;
 use rustls::pki_types::pem::PemObject;
@@ -25,6 +24,7 @@ use crate::api::ServerOptions;
 use crate::api::certificate::{ExpiryRecorder, check_expiry};
 use crate::api::config::{AcmeConfig, CertificateFiles, TlsConfig};
 use crate::api::tickets::{TicketKeyResolver, TicketKeys};
+use crate::settings::Settings;
 
 /// Returns `None` behind a reverse proxy. The renewal and rotation tasks are added to `tasks`.
 pub(crate) fn build_server_config(
@@ -38,8 +38,9 @@ pub(crate) fn build_server_config(
         TlsConfig::Proxy => return Ok(None),
         TlsConfig::SelfSigned => Identity::from_seed(&relay_key.to_seed()).to_resolver(),
         TlsConfig::Files(files) => {
-            let resolver = Arc::new(FileResolver(RwLock::new(load_certificate(files)?)));
-            tasks.spawn(resolver.clone().reload_periodically(files.clone()));
+            options.settings.certificate.store(Some(load_certificate(files)?));
+            let resolver = Arc::new(FileResolver(options.settings.clone()));
+            tasks.spawn(resolver.clone().reload_periodically());
             resolver
         }
         TlsConfig::Acme(acme) => {
@@ -59,15 +60,21 @@ pub(crate) fn build_server_config(
     Ok(Some(Arc::new(server_config)))
 }
 
-#[derive(Debug)]
-struct FileResolver(RwLock<Arc<CertifiedKey>>);
+struct FileResolver(Arc<Settings>);
+
+impl std::fmt::Debug for FileResolver {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        self.0.certificate.fmt(formatter)
+    }
+}
 
 impl FileResolver {
-    async fn reload_periodically(self: Arc<Self>, files: CertificateFiles) {
+    async fn reload_periodically(self: Arc<Self>) {
         loop {
             tokio::time::sleep(RELOAD_INTERVAL).await;
-            match load_certificate(&files).and_then(check_expiry) {
-                Ok(certificate) => *self.0.write() = certificate,
+            let TlsConfig::Files(files) = &self.0.get_config().api.tls else { continue };
+            match load_valid_certificate(files) {
+                Ok(certificate) => self.0.certificate.store(Some(certificate)),
                 Err(error) => tracing::warn!("keeping the previous certificate: {error:#}"),
             }
         }
@@ -76,8 +83,15 @@ impl FileResolver {
 
 impl ResolvesServerCert for FileResolver {
     fn resolve(&self, _: ClientHello<'_>) -> Option<Arc<CertifiedKey>> {
-        Some(self.0.read().clone())
+        self.0.certificate.load_full()
     }
+}
+
+/// Fails if the certificate has expired.
+pub(crate) fn load_valid_certificate(
+    files: &CertificateFiles,
+) -> anyhow::Result<Arc<CertifiedKey>> {
+    load_certificate(files).and_then(check_expiry)
 }
 
 fn load_certificate(files: &CertificateFiles) -> anyhow::Result<Arc<CertifiedKey>> {

@@ -82,7 +82,7 @@ impl Relay {
         &self,
         id: RelayId,
     ) -> Result<Signed<RelayDescriptor>, LinkError> {
-        if self.config.peers.blocklist.contains(&id) {
+        if self.settings.blocklist.contains(&id) {
             return Err(LinkError::Blocklisted);
         }
         self.descriptors.get(id).await?.ok_or(LinkError::NotAdmitted)

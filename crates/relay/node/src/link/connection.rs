@@ -147,7 +147,7 @@ impl Connection {
             }
             Incoming::Ephemeral(message) => {
                 let permit = self.acquire_permit(0, OFFER_TASK_BYTES + message.ciphertext.len());
-                leader.deliver_ephemeral(*message, permit);
+                leader.deliver_ephemeral(peer, *message, permit);
             }
             Incoming::OfferRefused(cause) => self.peer.log_offer_refusal(cause),
             Incoming::KeyRequest(request_id, query) => {

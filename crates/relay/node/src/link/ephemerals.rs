@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use vireo_core::Input;
-use vireo_protocol::{AccountId, ApiError, Ephemeral, LinkFrame, Signed};
+use vireo_protocol::{AccountId, ApiError, Ephemeral, LinkFrame, RelayId, Signed};
 
 use super::Permit;
 use crate::Leader;
@@ -23,9 +23,15 @@ impl Leader {
         Ok(())
     }
 
-    pub(super) fn deliver_ephemeral(self: &Arc<Self>, message: Signed<Ephemeral>, permit: Permit) {
+    pub(super) fn deliver_ephemeral(
+        self: &Arc<Self>,
+        peer: RelayId,
+        message: Signed<Ephemeral>,
+        permit: Permit,
+    ) {
         let (sender, recipient) = (message.flow.sender, message.flow.recipient);
         if message.validate().is_ok()
+            && !self.moderation.get_restrictions().is_blocked(sender, peer)
             && self.relay.sessions.has_sessions(recipient)
             && let Some(check) = self.relay.sessions.ephemeral_checks.start_check(recipient)
         {

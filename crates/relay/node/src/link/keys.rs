@@ -34,7 +34,7 @@ impl Leader {
                 let detail = format!("{}, the account's home, {cause}", route.home);
                 ApiError::new(ErrorCode::Unavailable, detail)
             };
-            if relay.config.peers.blocklist.contains(&route.home) {
+            if relay.settings.blocklist.contains(&route.home) {
                 return Err(report_outage("is on this relay's blocklist"));
             }
             let error = match self.request_keys(route.home, query.clone()).await {
@@ -129,7 +129,7 @@ impl Leader {
     }
 
     /// Returns the cached route of `account`, or looks it up and caches it.
-    pub(super) async fn resolve_route(&self, account: AccountId) -> Result<Route, ApiError> {
+    pub(crate) async fn resolve_route(&self, account: AccountId) -> Result<Route, ApiError> {
         let relay = &self.relay;
         if let Some(route) = relay.routes.get_route(account) {
             return Ok(route);

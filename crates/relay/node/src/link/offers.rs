@@ -4,6 +4,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
 use vireo_core::Input;
+use vireo_protocol::node_query::DrainAdmission;
 use vireo_protocol::{LinkFrame, OfferRefusal, PeerMessage, RelayId};
 
 use super::Permit;
@@ -11,6 +12,18 @@ use crate::Leader;
 use crate::partition::Completion;
 
 impl Leader {
+    /// Returns whether this relay takes the accounts of `home` in a drain or a takeover.
+    pub(crate) fn get_drain_admission(&self, home: RelayId) -> DrainAdmission {
+        let admission = &self.relay.settings.get_config().admission;
+        if !admission.admits_drain_from(home) || self.is_relay_blocked(home) {
+            DrainAdmission::Refused
+        } else if admission.admits_all_moves_from(home) {
+            DrainAdmission::Open
+        } else {
+            DrainAdmission::LastResort
+        }
+    }
+
     /// Handles the `OfferMove` in `message` if the account's home is admitted, and `peer` is that
     /// home while it is closing, or its exporter.
     /// `permit` bounds the offers that wait for the directory.
@@ -23,9 +36,7 @@ impl Leader {
         let PeerMessage::OfferMove { current, .. } = &message else { return };
         let home = current.home;
         let report_refusal = |cause| self.send_frame(peer, LinkFrame::OfferRefused(cause));
-        if !self.relay.config.admission.admits_drain_from(home)
-            || self.relay.config.peers.blocklist.contains(&home)
-        {
+        if self.get_drain_admission(home) == DrainAdmission::Refused {
             return report_refusal(OfferRefusal::NotAdmitted);
         }
         // The partition refuses for these causes, unless the move has already started.
@@ -39,7 +50,7 @@ impl Leader {
         let leader = self.clone();
         self.spawn_task(async move {
             let (descriptors, admission) =
-                (&leader.relay.descriptors, &leader.relay.config.admission);
+                (&leader.relay.descriptors, &leader.relay.settings.get_config().admission);
             if !descriptors.confirm_offer_source(peer, home).await {
                 return;
             }

@@ -204,6 +204,14 @@ impl Peer {
         }
     }
 
+    /// Ends the current connection, if there is one.
+    pub(crate) fn close_as_blocklisted(&self) {
+        let handle = self.driver.lock().connection.as_ref().map(|handle| handle.connection.clone());
+        if let Some(connection) = handle.and_then(|connection| connection.upgrade()) {
+            connection.close(LinkError::Blocklisted);
+        }
+    }
+
     pub(super) fn record_error(&self, error: LinkError) {
         self.driver.lock().last_error = Some(error);
     }

@@ -6,10 +6,12 @@ use std::time::Duration;
 use vireo_core::{Host, LinkState, Reachability, Rule, TrafficClass};
 use vireo_link::CreditUser;
 use vireo_protocol::{
-    AccountId, Envelope, FlowId, MessageKey, RelayId, Release, Route, RouteRank, Signed, Verify,
+    AccountId, ApiError, Envelope, FlowId, MessageKey, RelayId, Release, Route, RouteRank, Signed,
+    Verify,
 };
 
 use super::ServingRole;
+use crate::moderation::Sent;
 
 impl Host for ServingRole {
     fn get_route(&mut self, account: AccountId) -> Option<Route> {
@@ -110,6 +112,23 @@ impl Host for ServingRole {
 
     fn verify_envelope(&mut self, envelope: &Envelope) -> bool {
         envelope.verify(self.leader.relay.federation).is_ok()
+    }
+
+    fn admit_messages(
+        &mut self,
+        sender: AccountId,
+        message_count: u32,
+        new_recipient_count: u32,
+        uptime: Duration,
+    ) -> Result<(), ApiError> {
+        let mut activity = self.leader.moderation.activity[self.partition_index].lock();
+        activity.admit_messages(sender, Sent { message_count, new_recipient_count }, uptime)
+    }
+
+    fn record_delivery(&mut self, sender: AccountId, home: RelayId, uptime: Duration) {
+        self.leader.moderation.activity[self.partition_index]
+            .lock()
+            .record_delivery(sender, home, uptime);
     }
 
     fn record_rule(&mut self, rule: Rule) {

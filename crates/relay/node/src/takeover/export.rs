@@ -72,7 +72,7 @@ impl Leader {
     }
 
     async fn try_export(self: &Arc<Self>, id: TakeoverId) -> anyhow::Result<()> {
-        if self.relay.config.peers.blocklist.contains(&id.relay) {
+        if self.relay.settings.blocklist.contains(&id.relay) {
             let refusal = SetExportConsent { relay: id.relay, has_consent: false };
             self.relay.directory.execute_request(refusal).await?;
             bail!(
@@ -124,7 +124,7 @@ impl Leader {
             dial_policy: config.peers.to_dial_policy(),
             own_address: config.peers.address.clone(),
             allow_same_machine: config.peers.allow_same_machine_mirror,
-            blocklist: Vec::new(),
+            blocklist: Default::default(),
         };
         restore_export(options, config.peers.listen, &assignment).await?;
         let options = ReplicaOptions {

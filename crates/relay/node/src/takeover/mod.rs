@@ -18,7 +18,7 @@ use vireo_protocol::directory::{ListUnreportedRelays, ReportLeaseGap};
 use vireo_protocol::takeover::{FinishReturn, Takeover, TakeoverPhase};
 use vireo_protocol::{ErrorCode, RelayId};
 use vireo_state::{Key, prefixes};
-use vireo_storage::Urgency;
+use vireo_storage::Writer;
 
 use self::departures::{commit_departures, create_register_input};
 pub(crate) use self::export::Exports;
@@ -28,7 +28,9 @@ use crate::drain::LeaderDrainHost;
 impl Leader {
     /// Runs the exports that the lease renewals list.
     pub(crate) async fn supervise_exports(self: Arc<Self>) {
-        self.store_blocklist();
+        let leader = self.clone();
+        // It stores the settings for an exporter, and fails only if the term ends.
+        self.spawn_task(async move { _ = leader.apply_settings().await });
         let mut notices = self.relay.lease.subscribe_takeovers();
         // Exports start from the mirrors again, because this disk may have been rolled back.
         let _ = tokio::fs::remove_dir_all(self.get_export_directory()).await;
@@ -45,12 +47,12 @@ impl Leader {
     }
 
     /// An exporter has this relay's store, but not its configuration.
-    fn store_blocklist(&self) {
-        let (blocklist, mut writer) =
-            (&self.relay.config.peers.blocklist, self.commit_queue.create_writer());
-        if BLOCKLIST.read(&mut writer).map(Option::unwrap_or_default).as_ref() != Ok(blocklist) {
-            BLOCKLIST.write(&mut writer, blocklist);
-            writer.commit_with(Urgency::Immediate, drop);
+    pub(crate) fn write_export_settings(&self, writer: &mut Writer) {
+        let successors = &self.relay.settings.get_config().drain.successors;
+        for (key, relays) in [(BLOCKLIST, &self.list_blocked_relays()), (SUCCESSORS, successors)] {
+            if key.read(writer).map(Option::unwrap_or_default).as_ref() != Ok(relays) {
+                key.write(writer, relays);
+            }
         }
     }
 
@@ -121,3 +123,4 @@ impl Leader {
 
 const MAX_RETURN_DELAY: Duration = Duration::from_secs(20);
 const BLOCKLIST: Key<Vec<RelayId>> = Key::new(prefixes::relay::BLOCKLIST);
+const SUCCESSORS: Key<Vec<RelayId>> = Key::new(prefixes::relay::SUCCESSORS);

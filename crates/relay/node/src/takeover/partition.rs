@@ -49,7 +49,7 @@ impl ExportPartitions {
     ) -> (Arc<Self>, JoinSet<()>) {
         let (relay, partition_count) = (&leader.relay, leader.partition_count());
         let config =
-            Config { relay: id.relay, exporter: Some(relay.id), ..relay.core_config.clone() };
+            Config { relay: id.relay, exporter: Some(relay.id), ..relay.create_core_config() };
         let inputs = (0..partition_count).map(|_| Arc::default()).collect();
         let (operations, operation_receiver) = mpsc::channel(MAX_QUEUED_OPERATION_COUNT);
         let partitions = Arc::new(Self {

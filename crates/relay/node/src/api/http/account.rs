@@ -7,7 +7,7 @@ use utoipa::{IntoParams, ToSchema};
 use utoipa_axum::routes;
 use vireo_protocol::{
     AccountId, AccountInfo, AccountRequest, DeviceList, KeyBundle, KeyQuery, PrekeyUpload,
-    PushSubscription, Route, SettingsPage, SettingsQuery, Signed, StandbyPolicy, call,
+    PushSubscription, Report, Route, SettingsPage, SettingsQuery, Signed, StandbyPolicy, call,
 };
 
 use super::extract::{JsonBody, Path, Query};
@@ -24,6 +24,7 @@ pub(super) fn build_routes() -> Routes {
         .routes(routes!(get_standby_policy, set_standby_policy))
         .routes(routes!(set_standby_routes))
         .routes(routes!(block_sender, unblock_sender))
+        .routes(routes!(report_sender))
         .routes(routes!(set_push_subscription, remove_push_subscription))
         .routes(routes!(query_keys))
 }
@@ -162,6 +163,17 @@ async fn unblock_sender(
     Path(sender): Path<AccountId>,
 ) -> UpdateResult {
     update_account(service, caller, AccountRequest::SetBlocked { sender, blocked: false }).await
+}
+
+/// Reports the sender of a recent message to the operators of both homes.
+#[utoipa::path(post, path = "/v1/reports", request_body = Report, responses((status = NO_CONTENT)))]
+async fn report_sender(
+    service: ServiceState,
+    caller: Caller,
+    JsonBody(report): JsonBody<Report>,
+) -> UpdateResult {
+    service.report_sender(caller, report).await?;
+    Ok(NoContent)
 }
 
 /// Sets the Web Push endpoint that wakes this device while it is offline.

@@ -57,7 +57,7 @@ fn get_http_status(code: ErrorCode) -> StatusCode {
     match code {
         InvalidRequest => StatusCode::UNPROCESSABLE_ENTITY,
         Unauthorized => StatusCode::UNAUTHORIZED,
-        InvalidSignature | NotAdmitted | AccountClosed => StatusCode::FORBIDDEN,
+        InvalidSignature | NotAdmitted | AccountClosed | AccountSuspended => StatusCode::FORBIDDEN,
         AccountNotFound | NotFound => StatusCode::NOT_FOUND,
         // Not 421 for `moved`: browsers repeat such a request on a new connection.
         Moved | RouteConflict | DeviceListConflict | KeyConflict | KeyTooOld | KeyInFuture

@@ -82,8 +82,10 @@ struct PlacementRequest {
     responses((status = OK, body = PlacementStatus)))]
 async fn place_account(
     service: ServiceState,
+    client: axum::Extension<crate::api::listener::Client>,
     JsonBody(request): JsonBody<PlacementRequest>,
 ) -> Result<Json<PlacementStatus>, Problem> {
+    service.check_registration(client.address, &request.placement)?;
     Ok(Json(
         service
             .place_account(request.placement, request.settings, request.invite.as_deref())
