@@ -5,6 +5,7 @@ mod admission;
 mod client;
 mod client_api;
 mod clock_steps;
+mod copies;
 mod damage;
 mod delivery;
 mod dev;

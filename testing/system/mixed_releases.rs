@@ -28,6 +28,30 @@ async fn messages_moves_and_restores_cross_releases_with_the_new_directory() {
 
 #[tokio::test]
 #[ignore = "needs the previous release"]
+async fn copies_reach_the_old_release_and_leave_from_it() {
+    let federation = start_federation().await;
+    let sender = federation.create_account(NEW).await;
+    let members = [federation.create_account(OLD).await, federation.create_account(NEW).await];
+    let recipients = members.each_ref().map(|member| member.id);
+    for text in ["new home", "old home"] {
+        let keys = sender.send_copies(&recipients, text).await;
+        if text == "new home" {
+            sender.move_to(federation.get_relay(OLD).id).await.unwrap();
+        }
+        for key in keys {
+            assert_eq!(sender.wait_for_resolution(key).await, MessageStatus::Delivered);
+        }
+    }
+    for (index, member) in members.iter().enumerate() {
+        assert_eq!(
+            member.read_texts().await,
+            [format!("new home {index}."), format!("old home {index}.")]
+        );
+    }
+}
+
+#[tokio::test]
+#[ignore = "needs the previous release"]
 async fn client_of_each_release_works_with_the_home_and_the_client_of_the_other() {
     let (federation, old_binary) = (start_with_new_directory().await, get_old_binary());
     let binaries = [old_binary.as_str(), BINARY];

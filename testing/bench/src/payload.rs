@@ -4,14 +4,21 @@ use vireo_protocol::{Blob, FlowId};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 use crate::random::Generator;
-use crate::schedule::{Message, MessageId};
+use crate::schedule::{Message, MessageId, Upload};
 
-/// Returns the payload of `message`: its ID, followed by random bytes that depend on the ID.
+/// Returns the payload of `message`: its ID, followed by random bytes that depend on the ID, or
+/// for a copy on its device and time.
 pub fn generate_payload(generator: &Generator, message: &Message) -> Blob {
     let mut payload = vec![0; message.size_bytes as usize];
     let (id, rest) = payload.split_at_mut(size_of::<MessageId>());
     id.copy_from_slice(&message.id.to_le_bytes());
-    generator.derive_for(!u64::from(message.id)).fill_bytes(rest);
+    let mut generator = match message.upload {
+        Upload::Separate => generator.derive_for(!u64::from(message.id)),
+        Upload::FirstCopy | Upload::NextCopy => {
+            generator.derive_for(message.time.cast_unsigned() ^ u64::from(message.device) << 40)
+        }
+    };
+    generator.fill_bytes(rest);
     Blob(payload.into())
 }
 

@@ -42,6 +42,10 @@ struct Arguments {
     /// The messages that each of the 1,024 senders may have sent but not yet seen arrive.
     #[arg(long, default_value_t = 4, value_parser = clap::value_parser!(u32).range(1..))]
     window: u32,
+    /// Sends each message to a fixed group of this many recipients, and counts its copies. All senders
+    /// then share their windows. Vireo gets one submit, and Redis one pipeline of appends.
+    #[arg(long, value_parser = clap::value_parser!(u16).range(2..=1024), conflicts_with = "nats_binary")]
+    group_size: Option<u16>,
     /// The measured seconds of each run, after 5 s of warmup.
     #[arg(long, default_value_t = 15)]
     duration_s: u64,
@@ -166,7 +170,8 @@ async fn run_system(
     let core_lists = [0, 1].map(|index| {
         format!("{}-{}", index * arguments.core_count, (index + 1) * arguments.core_count - 1)
     });
-    let (traffic, duration) = (Traffic::new(arguments.window), Duration::from_secs(duration_s));
+    let (traffic, duration) =
+        (Traffic::new(arguments.window, arguments.group_size), Duration::from_secs(duration_s));
     let path = directory.path();
     let measurement = match configuration {
         Configuration::Vireo { has_mirrors } => {

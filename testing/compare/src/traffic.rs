@@ -7,8 +7,11 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
 use bytes::{Buf, BufMut, Bytes};
+use futures_util::TryFutureExt;
+use futures_util::future::try_join_all;
 use parking_lot::Mutex;
 use rand::rngs::SmallRng;
+use rand::seq::index::sample;
 use rand::{Rng, SeedableRng};
 use rand_distr::Zipf;
 use tokio::sync::Semaphore;
@@ -28,22 +31,31 @@ pub trait System: Send + Sync + 'static {
         payload: Bytes,
     ) -> impl Future<Output = Result<()>> + Send;
 
+    /// Like `send_message`, for `payloads` that are equal from [`HEADER_BYTES`] on.
+    fn send_copies(
+        &self,
+        sender: usize,
+        payloads: Vec<Bytes>,
+    ) -> impl Future<Output = Result<()>> + Send {
+        let send_copy =
+            move |payload: Bytes| self.send_message(sender, get_recipient(&payload), payload);
+        try_join_all(payloads.into_iter().map(send_copy)).map_ok(drop)
+    }
+
     /// Returns the ids of all server processes.
     fn list_pids(&self) -> Vec<u32>;
 }
 
 pub struct Traffic {
-    senders: Vec<Sender>,
-    window: u32,
+    /// By sender.
+    receipts: Vec<Mutex<Receipts>>,
+    /// One permit for each message that may be sent but not yet received: by sender, or with groups for all.
+    windows: Vec<Semaphore>,
+    permit_count: u32,
+    group_size: Option<u16>,
     started_at: Instant,
     is_measuring: AtomicBool,
     is_stopping: AtomicBool,
-}
-
-struct Sender {
-    /// One permit for each message that may be sent but not yet received.
-    permits: Semaphore,
-    receipts: Mutex<Receipts>,
 }
 
 #[derive(Default)]
@@ -64,13 +76,14 @@ pub struct Measurement {
 }
 
 impl Traffic {
-    pub fn new(window: u32) -> Arc<Self> {
-        let create_sender =
-            |_| Sender { permits: Semaphore::new(window as usize), receipts: Mutex::default() };
-        let senders = (0..ACCOUNT_COUNT).map(create_sender).collect();
+    pub fn new(window: u32, group_size: Option<u16>) -> Arc<Self> {
+        let window_count = if group_size.is_some() { 1 } else { ACCOUNT_COUNT };
+        let permit_count = window * (ACCOUNT_COUNT / window_count) as u32;
         Arc::new(Self {
-            senders,
-            window,
+            receipts: (0..ACCOUNT_COUNT).map(|_| Mutex::default()).collect(),
+            windows: (0..window_count).map(|_| Semaphore::new(permit_count as usize)).collect(),
+            permit_count,
+            group_size,
             started_at: Instant::now(),
             is_measuring: false.into(),
             is_stopping: false.into(),
@@ -78,16 +91,16 @@ impl Traffic {
     }
 
     pub fn receive_payload(&self, recipient: usize, mut payload: &[u8]) {
-        let sender = &self.senders[payload.get_u32() as usize];
+        let sender = payload.get_u32() as usize;
         let (sequence, addressee, sent_at_us) =
             (payload.get_u64(), payload.get_u32() as usize, payload.get_u64());
-        let mut receipts = sender.receipts.lock();
+        let mut receipts = self.receipts[sender].lock();
         let is_in_order = receipts.last_sequences.insert(recipient, sequence) < Some(sequence);
         receipts.wrong_count += u64::from(!is_in_order || addressee != recipient);
         if self.is_measuring.load(Relaxed) {
             receipts.latencies_us.push((self.get_elapsed_us() - sent_at_us) as u32);
         }
-        sender.permits.add_permits(1);
+        self.get_window(sender).add_permits(1);
     }
 
     /// Runs the traffic, and fails unless every message arrives once and in order.
@@ -117,15 +130,15 @@ impl Traffic {
             .collect::<Result<()>>()?;
 
         let wrong_count: u64 =
-            self.senders.iter().map(|sender| sender.receipts.lock().wrong_count).sum();
+            self.receipts.iter().map(|receipts| receipts.lock().wrong_count).sum();
         ensure!(
             wrong_count == 0,
             "{wrong_count} messages were repeated, out of order or misdirected"
         );
         let mut latencies_us: Vec<u32> = self
-            .senders
+            .receipts
             .iter()
-            .flat_map(|sender| sender.receipts.lock().latencies_us.clone())
+            .flat_map(|receipts| receipts.lock().latencies_us.clone())
             .collect();
         ensure!(!latencies_us.is_empty(), "no message arrived within {duration:?}");
         latencies_us.sort_unstable();
@@ -143,16 +156,38 @@ impl Traffic {
     async fn run_sender(self: Arc<Self>, system: Arc<impl System>, index: usize) -> Result<()> {
         let mut random = SmallRng::seed_from_u64(index as u64);
         let popularity = Zipf::new(ACCOUNT_COUNT as f64, 1.0)?;
-        for sequence in (0..).take_while(|_| !self.is_stopping.load(Relaxed)) {
-            self.senders[index].permits.acquire().await?.forget();
+        let group = self.group_size.map(|size| sample(&mut random, ACCOUNT_COUNT, size.into()));
+        let (window, copy_count) = (self.get_window(index), self.group_size.unwrap_or(1));
+        for sequence in (0..).step_by(copy_count.into()) {
+            let permits = window.acquire_many(copy_count.into()).await?;
+            if self.is_stopping.load(Relaxed) {
+                break;
+            }
+            permits.forget();
             let recipient = random.sample(popularity) as usize - 1;
             let mut payload = vec![0; PAYLOAD_BYTES];
             random.fill(&mut payload[..]);
             self.write_header(&mut payload, index, sequence, recipient);
-            system.send_message(index, recipient, payload.into()).await?;
+            let Some(group) = &group else {
+                system.send_message(index, recipient, payload.into()).await?;
+                continue;
+            };
+            let create_copy = |(sequence, recipient): (u64, usize)| {
+                let mut header = &mut payload[size_of::<u32>()..HEADER_BYTES];
+                header.put_u64(sequence);
+                header.put_u32(recipient as u32);
+                Bytes::copy_from_slice(&payload)
+            };
+            system
+                .send_copies(index, (sequence..).zip(group.iter()).map(create_copy).collect())
+                .await?;
         }
-        drop(self.senders[index].permits.acquire_many(self.window).await?);
+        drop(window.acquire_many(self.permit_count).await?);
         Ok(())
+    }
+
+    fn get_window(&self, sender: usize) -> &Semaphore {
+        &self.windows[sender % self.windows.len()]
     }
 
     fn write_header(&self, mut payload: &mut [u8], sender: usize, sequence: u64, recipient: usize) {
@@ -183,6 +218,8 @@ fn read_cpu_seconds(pids: &[u32]) -> Result<f64> {
 
 /// The sender's index and the sequence number, which together identify a message.
 pub const MESSAGE_ID_BYTES: usize = 12;
+/// The message id and the recipient's index.
+pub const HEADER_BYTES: usize = MESSAGE_ID_BYTES + size_of::<u32>();
 const PAYLOAD_BYTES: usize = 700;
 const WARMUP_DURATION: Duration = Duration::from_secs(5);
 const DRAIN_TIMEOUT: Duration = Duration::from_secs(60);
@@ -194,12 +231,12 @@ mod tests {
     #[test]
     fn repeated_reordered_and_misdirected_messages_are_counted() {
         for (sequence, recipient, expected) in [(6, 1, 0), (5, 1, 1), (4, 1, 1), (6, 2, 1)] {
-            let (traffic, mut payload) = (Traffic::new(1), [0; PAYLOAD_BYTES]);
+            let (traffic, mut payload) = (Traffic::new(1, None), [0; PAYLOAD_BYTES]);
             for (sequence, recipient) in [(5, 1), (sequence, recipient)] {
                 traffic.write_header(&mut payload, 0, sequence, 1);
                 traffic.receive_payload(recipient, &payload);
             }
-            let wrong_count = traffic.senders[0].receipts.lock().wrong_count;
+            let wrong_count = traffic.receipts[0].lock().wrong_count;
             assert_eq!(wrong_count, expected, "sequence {sequence} at recipient {recipient}");
         }
     }

@@ -12,10 +12,11 @@ use vireo_client::session::{
 };
 use vireo_cluster::{Cluster, ClusterSpec, LaunchOptions};
 use vireo_protocol::{
-    AccountId, Cursor, Device, DeviceList, EncryptionKey, Event, RelayId, Route, SecretKey,
+    AccountId, Blob, Cursor, Device, DeviceList, EncryptionKey, Event, MessageCopy, RelayId, Route,
+    SecretKey, SharedBody,
 };
 
-use crate::traffic::{ACCOUNT_COUNT, System, Traffic};
+use crate::traffic::{ACCOUNT_COUNT, HEADER_BYTES, System, Traffic, get_recipient};
 
 pub struct Vireo {
     senders: Vec<DeviceSession>,
@@ -70,6 +71,20 @@ impl System for Vireo {
             })
             .await?;
         Ok(())
+    }
+
+    async fn send_copies(&self, sender: usize, payloads: Vec<Bytes>) -> Result<()> {
+        let body =
+            SharedBody { head: Blob::default(), tail: payloads[0].slice(HEADER_BYTES..).into() };
+        let create_copy = |payload: &Bytes| {
+            MessageCopy::new(
+                self.recipients[get_recipient(payload)],
+                payload.slice(..HEADER_BYTES).into(),
+            )
+        };
+        let copies = payloads.iter().map(create_copy).collect();
+        let results = self.senders[sender].submit_unsigned_copies(body, copies).await;
+        Ok(results.into_iter().try_for_each(|result| result.map(drop))?)
     }
 
     fn list_pids(&self) -> Vec<u32> {

@@ -57,6 +57,29 @@ test("a client written from the documentation registers, submits, reads and foll
   );
 });
 
+test("each of 70 copies in one submit arrives as the envelope that was signed", async (context) => {
+  const [first, second] = (await startTemporaryFederation(context, 1)).relays;
+  assert(first && second);
+  const transport = new Transport();
+  const [sender] = await registerAccount(transport, first);
+  const [reader] = await registerAccount(transport, second);
+  const parts = Array.from({ length: 70 }, (_, index): [string, Buffer] => [
+    reader.account.id,
+    Buffer.alloc(index % 3),
+  ]);
+  const [request, submits] = sender.createCopies(Buffer.from("head"), parts, Buffer.from("tail"));
+
+  await waitUntil("every copy is delivered", async () => {
+    const { results } = await sender.submitCopies(request, submits);
+    return results.length === 70 && results.every(({ status }) => status === "delivered");
+  });
+  assert.deepEqual(
+    (await reader.readTimeline(0, 0)).entries.map(({ event }) => event),
+    submits.map(({ envelope }) => ({ message: envelope })),
+  );
+  await assert.rejects(sender.submitCopies({ ...request, body: { head: "", tail: "" } }, []), /invalid_signature/);
+});
+
 test("a client whose descriptor lists only a follower reaches the leader", async (context) => {
   const [relay] = (await startTemporaryFederation(context, 3)).relays;
   assert(relay);

@@ -1,9 +1,11 @@
 //! Identifiers and records with placeholder signatures.
 
 use vireo_protocol::{
-    AccountId, AccountRequest, CommittedRoute, Device, DeviceId, DeviceList, EncryptionKey,
-    Envelope, Extensions, FlowId, InitialState, Message, MessageKey, Placement, PreferredHome,
-    RelayId, Route, Signature, Signed, StandbyPolicy, Submit, SubmitExtension, Tag, Timestamp,
+    AccountId, AccountRequest, AccountResponse, ApiError, COPIES_PER_SIGNATURE, CommittedRoute,
+    Device, DeviceId, DeviceList, EncryptionKey, Envelope, Extensions, FlowId, InitialState,
+    Message, MessageCopy, MessageKey, MessageStatus, Placement, PreferredHome, RelayId, Route,
+    SharedBody, Signature, Signed, StandbyPolicy, Submit, SubmitExtension, SubmitMany, Tag,
+    Timestamp,
 };
 
 /// The wall-clock time at which every run starts.
@@ -62,6 +64,48 @@ pub fn create_envelope(flow: FlowId, key: MessageKey, content: u8) -> Envelope {
         proof: Vec::new(),
         signature: SIGNATURE,
     }
+}
+
+/// Creates a request with consecutive keys. Every second copy has a part of its own.
+pub fn create_copies(flows: &[FlowId], first_key: MessageKey, incarnation: u64) -> SubmitMany {
+    let create_copy = |(index, flow): (usize, &FlowId)| {
+        MessageCopy::new(flow.recipient, vec![index as u8; index % 2].into())
+    };
+    SubmitMany {
+        sender: flows[0].sender,
+        device: flows[0].device,
+        first_key,
+        body: SharedBody { head: vec![8].into(), tail: first_key.0.to_vec().into() },
+        copies: flows.iter().enumerate().map(create_copy).collect(),
+        signatures: vec![SIGNATURE; flows.len().div_ceil(COPIES_PER_SIGNATURE)],
+        first_after: None,
+        incarnation,
+    }
+}
+
+/// Returns the submits that `request` consists of, if any.
+pub fn list_submits(request: &AccountRequest) -> Vec<Submit> {
+    match request {
+        AccountRequest::Submit(submit) => vec![submit.clone()],
+        AccountRequest::SubmitMany(request) => request.to_submits(),
+        _ => Vec::new(),
+    }
+}
+
+/// Returns the result of each of the submits of `request`.
+pub fn list_submit_results(
+    request: &AccountRequest,
+    result: &Result<AccountResponse, ApiError>,
+) -> Vec<(Submit, Result<MessageStatus, ApiError>)> {
+    let submits = list_submits(request);
+    let results = match result {
+        Ok(AccountResponse::Saved(status)) => vec![Ok(*status)],
+        Ok(AccountResponse::SavedMany(results)) => results.clone(),
+        Ok(_) => Vec::new(),
+        Err(error) => vec![Err(error.clone()); submits.len()],
+    };
+    assert_eq!(results.len(), submits.len(), "each submit has one result");
+    submits.into_iter().zip(results).collect()
 }
 
 pub fn has_valid_signature(envelope: &Envelope) -> bool {

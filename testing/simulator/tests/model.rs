@@ -4,6 +4,7 @@ use vireo_sim::{Bounds, DirectoryMutant, Property, check_model};
 
 const ONE_MESSAGE: Bounds = Bounds {
     message_count: 1,
+    shared_body: false,
     sender_move_count: 0,
     recipient_move_count: 0,
     recovery_count: 0,
@@ -23,6 +24,8 @@ const ONE_MESSAGE: Bounds = Bounds {
 };
 
 const ONE_SKIP: Bounds = Bounds { message_count: 2, skip_count: 1, ..ONE_MESSAGE };
+
+const TWO_COPIES: Bounds = Bounds { message_count: 2, shared_body: true, ..ONE_MESSAGE };
 
 const OUTDATED_ROUTES: Bounds = Bounds { outdated_routes: true, recovery_count: 1, ..ONE_MESSAGE };
 
@@ -44,6 +47,8 @@ fn promises_hold_in_every_behavior() {
         Bounds { recovery_count: 0, tick_count: 2, fault_count: 1, ..OUTDATED_ROUTES },
         Bounds { sender_move_count: 1, ..ONE_SKIP },
         Bounds { tick_count: 2, ..ONE_SKIP },
+        Bounds { sender_move_count: 1, ..TWO_COPIES },
+        Bounds { tick_count: 1, fault_count: 1, ..TWO_COPIES },
         Bounds { sender_move_count: 1, invented_route_count: 1, ..ONE_MESSAGE },
         Bounds { message_count: 1, ..ONE_HOP },
         Bounds { sender_offer_count: 1, closing_count: 1, ..ONE_MESSAGE },
@@ -73,6 +78,7 @@ fn mutants_have_counterexamples() {
             Mutant::AppendAfterExpiredKey,
             Bounds { message_count: 2, block_change_count: 2, ..ONE_MESSAGE },
         ),
+        (Mutant::MoveOmitsSharedBody, Bounds { sender_move_count: 1, ..TWO_COPIES }),
         (Mutant::NoDestinationProbe, OUTDATED_ROUTES),
         (Mutant::NoSkippedKeyCheck, Bounds { sender_move_count: 1, ..ONE_SKIP }),
         (Mutant::CumulativeDelivered, ONE_SKIP),

@@ -36,6 +36,8 @@ fn every_mutant_is_caught() {
             // Only the model has outdated routes.
             Mutant::NoDestinationProbe => continue,
             Mutant::KeepOvertakenImport => &[Liveness],
+            // The relay reports the missing body as damage, which the simulator has not injected.
+            Mutant::DeleteSharedBodyEarly => &[Property::NoPanic],
             Mutant::MoveOmitsLastKey => &[ExactlyOnce, Order],
             Mutant::ReplyBeforeSync => &[ExactlyOnce, Idempotency, Order, SingleHome, LosslessMove],
             _ => &[ExactlyOnce],

@@ -5,8 +5,9 @@ use parking_lot::Mutex;
 use vireo_client::session::{DeviceConfig, DeviceSession, Federation, Saved, Submission};
 use vireo_protocol::{
     AccountId, AccountRequest, CommittedRoute, Cursor, Device, DeviceList, EncryptionKey, Envelope,
-    ErrorCode, Event, FlowId, Message, MessageKey, MessageStatus, Placement, ReadTimeline, RelayId,
-    Route, SecretKey, StandbyPolicy, StandbyPreferences, TimelineEntry, TimelinePage,
+    ErrorCode, Event, FlowId, Message, MessageCopy, MessageKey, MessageStatus, Placement,
+    ReadTimeline, RelayId, Route, SecretKey, SharedBody, StandbyPolicy, StandbyPreferences,
+    TimelineEntry, TimelinePage,
 };
 
 use super::{apply_timeout, wait_until};
@@ -137,6 +138,17 @@ impl TestAccount {
             ciphertext: text.to_owned().into(),
             key,
         }))
+    }
+
+    /// Sends "`text` INDEX." to each of `recipients` with one submit, and returns the keys.
+    pub async fn send_copies(&self, recipients: &[AccountId], text: &str) -> Vec<MessageKey> {
+        let create_copy = |(index, &recipient): (usize, _)| {
+            MessageCopy::new(recipient, format!(" {index}").into())
+        };
+        let copies = recipients.iter().enumerate().map(create_copy).collect();
+        let body = SharedBody { head: text.to_owned().into(), tail: ".".into() };
+        let results = apply_timeout(self.session.submit_unsigned_copies(body, copies)).await;
+        results.into_iter().map(|result| result.unwrap().key).collect()
     }
 
     /// Asserts that a submit of `text` under `key` is refused with `key_conflict`.

@@ -4,7 +4,8 @@ use crate::{
     AccountInfo, AccountRequest, AccountResponse, ApiError, DeviceId, EncryptedTagKey, Ephemeral,
     ErrorCode, InitialSettings, KeyBundle, KeyQuery, Login, MessageKey, MessageStatus,
     MoveOrRecover, Placement, PlacementStatus, ReadTimeline, RelayDescriptor, RelayId, Request,
-    Response, SettingsPage, SettingsQuery, Signed, StandbyPolicy, Submit, TimelinePage, Timestamp,
+    Response, SettingsPage, SettingsQuery, Signed, StandbyPolicy, Submit, SubmitMany, TimelinePage,
+    Timestamp,
 };
 
 /// A request whose response holds an `Output`.
@@ -43,6 +44,14 @@ impl<Output> From<AccountCall<Output>> for Call<Output> {
 /// [`AccountRequest::Submit`].
 pub fn submit_message(submit: Submit) -> AccountCall<MessageStatus> {
     Call { request: AccountRequest::Submit(submit), parse_response: Response::into_saved }
+}
+
+/// [`AccountRequest::SubmitMany`].
+pub fn submit_copies(submit: SubmitMany) -> AccountCall<Vec<Result<MessageStatus, ApiError>>> {
+    Call {
+        request: AccountRequest::SubmitMany(Box::new(submit)),
+        parse_response: Response::into_saved_many,
+    }
 }
 
 /// [`AccountRequest::GetStatus`].
@@ -161,6 +170,9 @@ macro_rules! define_parsers {
 define_parsers! {
     into_done -> () { "Done", Self::Account(AccountResponse::Done) => () }
     into_saved -> MessageStatus { "Saved", Self::Account(AccountResponse::Saved(status)) => status }
+    into_saved_many -> Vec<Result<MessageStatus, ApiError>> {
+        "SavedMany", Self::Account(AccountResponse::SavedMany(results)) => results
+    }
     into_status -> MessageStatus {
         "Status", Self::Account(AccountResponse::Status(status)) => status
     }

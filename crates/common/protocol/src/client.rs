@@ -4,9 +4,9 @@ use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
 use crate::{
-    AccountId, Blob, CommittedRoute, DeviceList, Envelope, Extensions, InitialSettings, KeyBundle,
-    MessageKey, MessageStatus, Prekey, RelayId, Route, SettingsPage, SettingsQuery,
-    SignatureChecks, Signed, StandbyPolicy, Tag, TimelinePage, Verify,
+    AccountId, ApiError, Blob, CommittedRoute, DeviceList, Envelope, Extensions, InitialSettings,
+    KeyBundle, MessageKey, MessageStatus, Prekey, RelayId, Route, SettingsPage, SettingsQuery,
+    SignatureChecks, Signed, StandbyPolicy, SubmitMany, Tag, TimelinePage, Verify,
 };
 
 /// A request of a logged-in device to its account's home.
@@ -50,6 +50,8 @@ pub enum AccountRequest {
     HideHistory,
     /// Answered with `HighestKey`.
     GetHighestKey,
+    /// Has the effect of the `Submit` of each copy, in order. Needs protocol version 4. Answered with `SavedMany`.
+    SubmitMany(Box<SubmitMany>),
 }
 
 impl Verify for AccountRequest {
@@ -58,6 +60,7 @@ impl Verify for AccountRequest {
             Self::Submit(submit) => {
                 checks.add_tagged_envelope(&submit.envelope, submit.get_home_tag())
             }
+            Self::SubmitMany(submit) => submit.add_checks(checks),
             Self::SetDevices(devices) => devices.add_checks(checks),
             Self::SetStandbyRoutes(routes) => routes.add_checks(checks),
             Self::SetStandbyPolicy(policy) => {
@@ -256,6 +259,8 @@ pub enum AccountResponse {
     StandbyPolicy(Option<Signed<StandbyPolicy>>),
     /// The highest key that any device has saved in this incarnation, or the all-zero key.
     HighestKey(MessageKey),
+    /// For each copy, what its `Submit` would have returned. No copy is saved if the whole request is refused.
+    SavedMany(Vec<Result<MessageStatus, ApiError>>),
 }
 
 /// An account as one of its devices sees it.

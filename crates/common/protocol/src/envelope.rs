@@ -80,7 +80,7 @@ pub struct Envelope {
 }
 
 impl Envelope {
-    const DOMAIN: &'static str = "vireo/envelope/1";
+    pub(crate) const DOMAIN: &'static str = "vireo/envelope/1";
 
     /// Signs one message.
     pub fn sign(message: Message, federation: FederationId, device_key: &SecretKey) -> Self {
@@ -93,15 +93,45 @@ impl Envelope {
         federation: FederationId,
         device_key: &SecretKey,
     ) -> Vec<Self> {
+        Self::sign_blocks(messages, 1 << MAX_PROOF_LENGTH, federation, device_key)
+    }
+
+    /// Signs `messages` as [`crate::SubmitMany`] needs them.
+    pub fn sign_copies(
+        messages: &[Message],
+        federation: FederationId,
+        device_key: &SecretKey,
+    ) -> Vec<Self> {
+        Self::sign_blocks(messages, crate::COPIES_PER_SIGNATURE, federation, device_key)
+    }
+
+    fn sign_blocks(
+        messages: &[Message],
+        block_length: usize,
+        federation: FederationId,
+        device_key: &SecretKey,
+    ) -> Vec<Self> {
         let mut envelopes = Vec::with_capacity(messages.len());
-        for batch in messages.chunks(1 << MAX_PROOF_LENGTH) {
-            let mut proofs = vec![Vec::new(); batch.len()];
-            let root = build_tree(batch, &mut proofs);
-            let signature = device_key.sign_detached(Self::DOMAIN, federation, &root);
-            let pairs = batch.iter().cloned().zip(proofs);
-            envelopes.extend(pairs.map(|(message, proof)| Self { message, proof, signature }));
+        for batch in messages.chunks(block_length) {
+            let leaves = Vec::from_iter(batch.iter().map(Message::compute_digest));
+            let signature = sign_leaves(&leaves, federation, device_key);
+            envelopes.extend(Self::attach_proofs(batch.iter().cloned(), &leaves, signature));
         }
         envelopes
+    }
+
+    /// Takes one of `messages` for each of the non-empty `leaves`, whose root has `signature`.
+    pub(crate) fn attach_proofs(
+        messages: impl Iterator<Item = Message>,
+        leaves: &[Digest],
+        signature: Signature,
+    ) -> impl Iterator<Item = Self> {
+        let max_proof_length = leaves.len().next_power_of_two().ilog2() as usize;
+        let mut proofs =
+            Vec::from_iter(leaves.iter().map(|_| Vec::with_capacity(max_proof_length)));
+        build_tree(leaves, &mut proofs);
+        let pairs = proofs.into_iter().zip(messages);
+        pairs.map(move |(proof, message)| Self { message, proof, signature })
     }
 
     /// Checks the lengths and the format of the message key.
@@ -121,8 +151,12 @@ impl Envelope {
 
     /// Returns the size that counts against quotas: an upper bound of the encoded length.
     pub fn byte_count(&self) -> usize {
+        Self::count_bytes(self.message.ciphertext.len(), self.proof.len())
+    }
+
+    pub(crate) fn count_bytes(ciphertext_length: usize, proof_length: usize) -> usize {
         const FIXED_BYTES: usize = 3 * 32 + 16 + 3 + 1 + 64;
-        FIXED_BYTES + self.message.ciphertext.len() + 32 * self.proof.len()
+        FIXED_BYTES + ciphertext_length + 32 * proof_length
     }
 }
 
@@ -133,15 +167,29 @@ impl Verify for Envelope {
     }
 }
 
-/// Returns the Merkle root of the non-empty `messages`, and extends the proof of each.
-fn build_tree(messages: &[Message], proofs: &mut [Vec<Digest>]) -> Digest {
-    if let [message] = messages {
-        return message.compute_digest();
+/// Signs the Merkle root of the non-empty `leaves`.
+pub(crate) fn sign_leaves(
+    leaves: &[Digest],
+    federation: FederationId,
+    device_key: &SecretKey,
+) -> Signature {
+    device_key.sign_detached(Envelope::DOMAIN, federation, &compute_root(leaves))
+}
+
+/// Returns the Merkle root of the non-empty `leaves`.
+pub(crate) fn compute_root(leaves: &[Digest]) -> Digest {
+    build_tree(leaves, &mut [])
+}
+
+/// Returns the Merkle root of the non-empty `leaves`, and extends `proofs`: one for each, or none.
+fn build_tree(leaves: &[Digest], proofs: &mut [Vec<Digest>]) -> Digest {
+    if let [leaf] = leaves {
+        return *leaf;
     }
-    let middle = messages.len() / 2;
-    let (left_proofs, right_proofs) = proofs.split_at_mut(middle);
-    let left = build_tree(&messages[..middle], left_proofs);
-    let right = build_tree(&messages[middle..], right_proofs);
+    let middle = leaves.len() / 2;
+    let (left_proofs, right_proofs) = proofs.split_at_mut(middle.min(proofs.len()));
+    let left = build_tree(&leaves[..middle], left_proofs);
+    let right = build_tree(&leaves[middle..], right_proofs);
     left_proofs.iter_mut().for_each(|proof| proof.push(right));
     right_proofs.iter_mut().for_each(|proof| proof.push(left));
     hash_children(left, right)

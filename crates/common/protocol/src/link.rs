@@ -3,8 +3,9 @@
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    ApiError, DeliverExtension, DeviceId, EncryptedTagKey, Envelope, Ephemeral, Extensions,
-    FlowOperation, Hop, KeyBundle, KeyQuery, MessageKey, PeerMessage, Receipt, Signature, Signed,
+    AccountId, ApiError, Blob, DeliverExtension, DeviceId, Digest, EncryptedTagKey, Envelope,
+    Ephemeral, Extensions, FlowOperation, Hop, KeyBundle, KeyQuery, MessageKey, PeerMessage,
+    Receipt, Signature, Signed,
 };
 
 /// The ALPN name of peer links. It has no version, so that relays of any two versions exchange
@@ -71,12 +72,36 @@ pub enum LinkFrame {
         /// That of the receipt.
         signature: Signature,
     },
+    /// A `CompactDeliver` whose envelope is given by its difference from a recent one. Needs protocol version 4.
+    CompactCopy(CompactDeliver<EnvelopeDelta>),
+}
+
+/// An envelope with the sender and the device of a *base*: the last copy of the same body that this
+/// side has sent on this connection. It then replaces that base.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct EnvelopeDelta {
+    /// The index of the base, from the most recently used.
+    pub base_index: u8,
+    /// The key minus that of the base, as big-endian integers.
+    pub key_offset: i16,
+    /// The receiving account.
+    pub recipient: AccountId,
+    /// How many bytes the ciphertext starts and ends with that start and end the base's.
+    pub shared_lengths: (u16, u16),
+    /// The bytes between those.
+    pub part: Blob,
+    /// The first digests of the proof.
+    pub proof_start: Vec<Digest>,
+    /// How many of the last digests of the base's proof follow them.
+    pub shared_digest_count: u8,
+    /// None if it is that of the base.
+    pub signature: Option<Signature>,
 }
 
 /// A [`crate::FlowRequest`] whose route has the envelope's sender as its account, and the sending
 /// side as its home.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub struct CompactDeliver {
+pub struct CompactDeliver<E = Envelope> {
     /// Identifies the request in a `CompactDelivered`; none if its answer must be a `Message`.
     pub reference: Option<u64>,
     /// The `version`, `incarnation`, `standby` and `hop` of the sender's route.
@@ -88,11 +113,30 @@ pub struct CompactDeliver {
     /// That of the request.
     pub backlog: bool,
     /// That of the operation.
-    pub envelope: Envelope,
+    pub envelope: E,
     /// That of the operation.
     pub previous_key: Option<MessageKey>,
     /// Those of the operation, except `UnsignedRoute`.
     pub extensions: Extensions<DeliverExtension>,
+}
+
+impl<E> CompactDeliver<E> {
+    /// Returns this request with another form of its envelope.
+    pub fn with_envelope<F>(self, envelope: F) -> CompactDeliver<F> {
+        let Self {
+            reference, route, incarnation, attempt, backlog, previous_key, extensions, ..
+        } = self;
+        CompactDeliver {
+            reference,
+            route,
+            incarnation,
+            attempt,
+            backlog,
+            envelope,
+            previous_key,
+            extensions,
+        }
+    }
 }
 
 impl LinkFrame {

@@ -56,14 +56,27 @@ impl MessageKey {
         if now > previous.timestamp() {
             return Self::new(now, rand::random());
         }
-        let increment = u128::from(rand::random::<u32>()) + 1;
-        let next = Self(u128::from_be_bytes(previous.0).saturating_add(increment).to_be_bytes());
+        let next = previous.add_offset(rand::random::<u32>() as usize).add_offset(1);
         // The increment overflows into the variant bits with a probability of about 2^-31.
         if next.is_valid() {
             next
         } else {
             Self::new(Timestamp(previous.timestamp().0 + 1), rand::random())
         }
+    }
+
+    /// Like [`Self::generate_after`], for the first of `key_count` consecutive valid keys.
+    pub fn generate_range_after(previous: Self, now: Timestamp, key_count: usize) -> Self {
+        let first = Self::generate_after(previous, now);
+        match first.add_offset(key_count).is_valid() {
+            true => first,
+            false => Self::new(Timestamp(first.timestamp().0 + 1), [0; 10]),
+        }
+    }
+
+    /// Returns the key that is higher by `offset`, as a big-endian integer. It may be invalid.
+    pub fn add_offset(self, offset: usize) -> Self {
+        Self(u128::from_be_bytes(self.0).saturating_add(offset as u128).to_be_bytes())
     }
 
     /// Returns whether this is a UUID of version 7.

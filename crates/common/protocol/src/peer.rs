@@ -177,6 +177,9 @@ pub enum DeliverExtension {
     /// The link may omit the signatures of `sender_route`. The recipient's home compares that route
     /// with one from its cache or the directory, and otherwise answers `RouteUnknown`.
     UnsignedRoute,
+    /// The envelope is a copy of a [`crate::SubmitMany`], so the link may omit the bytes that it has
+    /// sent with another. It does not change the verdict.
+    SharedBody,
 }
 
 impl Extensions<DeliverExtension> {

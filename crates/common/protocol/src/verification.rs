@@ -164,8 +164,12 @@ impl SignatureChecks<'_> {
     /// ZIP-215 accepts small-order keys, for which anyone can sign.
     pub(crate) fn check_key(&mut self, domain: &'static str, key: &[u8; 32]) {
         if has_small_order(key) {
-            self.errors[self.value_index] = Some(InvalidSignature { domain });
+            self.refuse_value(domain);
         }
+    }
+
+    pub(crate) fn refuse_value(&mut self, domain: &'static str) {
+        self.errors[self.value_index] = Some(InvalidSignature { domain });
     }
 
     pub(crate) fn add_signature(

@@ -18,6 +18,7 @@ fn golden_vectors_are_unchanged() {
     let flow = records.envelope.message.flow;
     add_session_frames(&mut vectors, records);
     add_ephemeral_frames(&mut vectors, flow);
+    add_submit_many(&mut vectors);
     expect_test::expect_file!["golden.jsonl"].assert_eq(&vectors.0);
 }
 
@@ -204,6 +205,29 @@ fn add_ephemeral_frames(vectors: &mut Vectors, flow: FlowId) {
     vectors.add_value("ClientFrame", &ClientFrame { request_id: 3, request });
     vectors.add_value("LinkFrame", &LinkFrame::Ephemeral(message.clone()));
     vectors.add_value("RelayFrame", &RelayFrame::Ephemeral(message));
+}
+
+fn add_submit_many(vectors: &mut Vectors) {
+    let create_copy =
+        |(byte, part): (u8, &'static str)| MessageCopy::new(create_key(byte).to_id(), part.into());
+    let request = SubmitMany::sign(
+        create_key(2).to_id(),
+        MessageKey::new(TIME, [7; 10]),
+        SharedBody { head: "head".into(), tail: "tail".into() },
+        [(5, ""), (6, "part"), (7, "")].map(create_copy).to_vec(),
+        1,
+        create_key(1).to_id(),
+        &create_key(3),
+    );
+    let request = AccountRequest::SubmitMany(Box::new(vectors.add_signed("SubmitMany", request)));
+    vectors.add_value(
+        "ClientFrame",
+        &ClientFrame { request_id: 3, request: Request::Account(request) },
+    );
+    let results =
+        vec![Ok(MessageStatus::Pending), Err(ApiError::new(ErrorCode::KeyConflict, "detail"))];
+    let result = Ok(Response::Account(AccountResponse::SavedMany(results)));
+    vectors.add_value("RelayFrame", &RelayFrame::Response { request_id: 3, result });
 }
 
 fn add_session_frames(vectors: &mut Vectors, records: Records) {

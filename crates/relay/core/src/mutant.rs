@@ -43,6 +43,10 @@ pub enum Mutant {
     ExpireTaggedEnvelope,
     /// It exports such an envelope to a relay of protocol version 3.
     ExportInvalidEnvelope,
+    /// A shared body is deleted while one of its copies is unresolved.
+    DeleteSharedBodyEarly,
+    /// A move transfers only a copy's own part of the ciphertext.
+    MoveOmitsSharedBody,
     /// A recovered sender transmits without a probe.
     NoProbe,
     /// A flow transmits to a destination that may be outdated without a probe.

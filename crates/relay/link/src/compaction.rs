@@ -8,6 +8,8 @@ use vireo_protocol::{
     Verdict,
 };
 
+use crate::recent_copies::RecentCopies;
+
 /// One side's state for one connection. Every frame of the connection must pass it, in order.
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub struct FrameCompactor {
@@ -18,6 +20,8 @@ pub struct FrameCompactor {
     sent: References,
     /// Those that it has received.
     received: References,
+    sent_copies: RecentCopies,
+    received_copies: RecentCopies,
     last_sent_receipt: Option<Receipt>,
     last_received_receipt: Option<Receipt>,
 }
@@ -31,6 +35,8 @@ impl FrameCompactor {
             next_reference: 0,
             sent: References::default(),
             received: References::default(),
+            sent_copies: RecentCopies::default(),
+            received_copies: RecentCopies::default(),
             last_sent_receipt: None,
             last_received_receipt: None,
         }
@@ -66,7 +72,16 @@ impl FrameCompactor {
     /// known, which is then lost like any message.
     pub fn expand_frame(&mut self, frame: LinkFrame) -> Option<LinkFrame> {
         match frame {
+            LinkFrame::CompactCopy(deliver) => {
+                let envelope = self.received_copies.apply_delta(&deliver.envelope)?;
+                let mut deliver = deliver.with_envelope(envelope);
+                deliver.extensions.0.push(DeliverExtension::SharedBody);
+                Some(LinkFrame::Message(PeerMessage::FlowRequest(self.expand_request(deliver))))
+            }
             LinkFrame::CompactDeliver(deliver) => {
+                if deliver.extensions.contains(&DeliverExtension::SharedBody) {
+                    self.received_copies.insert_base(deliver.envelope.clone());
+                }
                 Some(LinkFrame::Message(PeerMessage::FlowRequest(self.expand_request(deliver))))
             }
             LinkFrame::CompactDelivered { reference, is_recipient_offline } => {
@@ -108,7 +123,7 @@ impl FrameCompactor {
         extensions.0.retain(|extension| *extension != DeliverExtension::UnsignedRoute);
         let reference = self.next_reference;
         self.next_reference += 1;
-        LinkFrame::CompactDeliver(CompactDeliver {
+        let mut deliver = CompactDeliver {
             reference: self.sent.insert_request(reference, id).then_some(reference),
             route: (route.version, route.incarnation, route.standby, route.hop),
             incarnation: request.incarnation,
@@ -117,7 +132,15 @@ impl FrameCompactor {
             envelope,
             previous_key,
             extensions,
-        })
+        };
+        if !deliver.extensions.contains(&DeliverExtension::SharedBody) {
+            return LinkFrame::CompactDeliver(deliver);
+        }
+        let Some(delta) = self.sent_copies.compute_delta(&deliver.envelope) else {
+            return LinkFrame::CompactDeliver(deliver);
+        };
+        deliver.extensions.0.retain(|extension| *extension != DeliverExtension::SharedBody);
+        LinkFrame::CompactCopy(deliver.with_envelope(delta))
     }
 
     fn expand_request(&mut self, deliver: CompactDeliver) -> FlowRequest {

@@ -11,6 +11,7 @@ mod error;
 mod handshake;
 mod link;
 mod liveness;
+mod recent_copies;
 mod send_queue;
 mod shares;
 

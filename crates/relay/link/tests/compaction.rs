@@ -1,5 +1,8 @@
 //! Compact frames expand to the frames that were sent, and meet their size.
 
+use rand::SeedableRng;
+use rand::rngs::StdRng;
+use rand::seq::SliceRandom;
 use vireo_link::FrameCompactor;
 use vireo_protocol::*;
 
@@ -23,6 +26,10 @@ impl Pair {
 
     fn send_request(&mut self, index: u64) -> usize {
         self.transfer_frame(0, LinkFrame::Message(PeerMessage::FlowRequest(create_request(index))))
+    }
+
+    fn send_copy(&mut self, copy: &Envelope) -> usize {
+        self.transfer_frame(0, create_copy_frame(copy))
     }
 
     fn send_reply(&mut self, index: u64, verdict: Verdict) -> usize {
@@ -95,6 +102,90 @@ fn frame_that_refers_to_nothing_is_dropped() {
     let verdict = LinkFrame::CompactDelivered { reference: 0, is_recipient_offline: false };
     let receipt = LinkFrame::CompactReceipt { durable_index: 1, signature: Signature([0; 64]) };
     assert_eq!([verdict, receipt].map(|frame| pair.0[0].expand_frame(frame)), [None, None]);
+}
+
+#[test]
+fn further_copy_takes_at_most_300_bytes_whichever_copies_a_link_carries() {
+    let copies = create_copies(1, 1000, 600, |_| 0);
+    let compute_mean = |stride| {
+        let mut pair = Pair::new();
+        let sizes = Vec::from_iter(copies.iter().step_by(stride).map(|copy| pair.send_copy(copy)));
+        assert!(sizes[0] > 900 && sizes[1..].iter().all(|size| *size <= 300), "{sizes:?}");
+        sizes[1..].iter().sum::<usize>() / (sizes.len() - 1)
+    };
+    assert_eq!([1, 9, 400].map(compute_mean), [138, 237, 299]);
+}
+
+#[test]
+fn interleaved_copies_expand_also_after_their_base_has_been_dropped() {
+    let mut random = StdRng::seed_from_u64(1);
+    let create_submit = |index: usize| {
+        let body_length = [0, 600, 16_384][index % 3];
+        create_copies(index as u64, 8, body_length, |copy| {
+            [0, 0, 7, 400, 20_000][(index + copy) % 5]
+        })
+    };
+    for submit_count in [3, 50] {
+        let mut copies = Vec::from_iter((1..=submit_count).flat_map(create_submit));
+        copies.extend_from_within(..10);
+        copies.shuffle(&mut random);
+        let mut pair = Pair::new();
+        let sent_bytes: usize = copies.iter().map(|copy| pair.send_copy(copy)).sum();
+        assert!(
+            sent_bytes < copies.iter().map(Envelope::byte_count).sum::<usize>() + 40 * copies.len()
+        );
+    }
+}
+
+#[test]
+fn delta_that_fits_no_base_is_dropped() {
+    let copies = create_copies(1, 2, 600, |_| 0);
+    let changes: [fn(&mut EnvelopeDelta); 4] = [
+        |delta| delta.base_index = 1,
+        |delta| delta.shared_lengths = (601, 0),
+        |delta| delta.shared_lengths = (300, 301),
+        |delta| delta.shared_digest_count = 2,
+    ];
+    for change in changes {
+        let mut pair = Pair::new();
+        pair.send_copy(&copies[0]);
+        let mut frame = pair.0[0].compact_frame(create_copy_frame(&copies[1]));
+        let LinkFrame::CompactCopy(deliver) = &mut frame else { panic!("{frame:?} is no delta") };
+        change(&mut deliver.envelope);
+        assert_eq!(pair.0[1].expand_frame(frame), None);
+    }
+}
+
+fn create_copies(
+    timestamp: u64,
+    copy_count: usize,
+    body_length: usize,
+    get_part_length: impl Fn(usize) -> usize,
+) -> Vec<Envelope> {
+    let create_copy = |index: usize| {
+        MessageCopy::new(
+            AccountId([index as u8; 32]),
+            vec![index as u8; get_part_length(index)].into(),
+        )
+    };
+    let head = vec![timestamp as u8; body_length / 3].into();
+    let body = SharedBody { head, tail: vec![0; body_length - body_length / 3].into() };
+    let (key, device_key) =
+        (MessageKey::new(Timestamp(timestamp), [0; 10]), SecretKey::from_seed([5; 32]));
+    let (sender, copies) = (AccountId([0; 32]), (0..copy_count).map(create_copy).collect());
+    let request =
+        SubmitMany::sign(sender, key, body, copies, 1, FederationId([9; 32]), &device_key);
+    request.to_submits().into_iter().map(|submit| submit.envelope).collect()
+}
+
+fn create_copy_frame(copy: &Envelope) -> LinkFrame {
+    let mut request = create_request(0);
+    let FlowOperation::Deliver { envelope, extensions, .. } = &mut request.operation else {
+        unreachable!()
+    };
+    *envelope = copy.clone();
+    extensions.0.insert(1, DeliverExtension::SharedBody);
+    LinkFrame::Message(PeerMessage::FlowRequest(request))
 }
 
 /// Messages 2n and 2n + 1 have the same key, and different senders.

@@ -209,6 +209,8 @@ pub enum AccountTable {
     StandbyPolicy = 13,
     /// By sender, device id and message key.
     MessageIndex = 14,
+    /// By message key: the bytes that outbox rows share. With a further byte 0: the number of those rows.
+    SharedBodies = 15,
 }
 
 impl AccountTable {
@@ -216,7 +218,7 @@ impl AccountTable {
     pub const fn keyspace(self) -> Keyspace {
         match self {
             Self::KeyRecords => Keyspace::MessageKeys,
-            Self::Outbox => Keyspace::Queues,
+            Self::Outbox | Self::SharedBodies => Keyspace::Queues,
             Self::Timeline | Self::MessageIndex => Keyspace::Timelines,
             _ => Keyspace::Records,
         }

@@ -36,9 +36,10 @@ impl<T> CopyBarriers<T> {
         self.held.push_back((is_copy, item));
     }
 
-    /// Returns the next item, once every earlier copy is in the window.
-    pub fn release_item(&mut self) -> Option<T> {
-        let (is_copy, item) = self.held.pop_front_if(|_| !self.is_copy_waiting)?;
+    /// Returns the next item, if it `is_due` and every earlier copy is in the window.
+    pub fn release_item(&mut self, is_due: impl FnOnce(&T) -> bool) -> Option<T> {
+        let (is_copy, item) =
+            self.held.pop_front_if(|(_, item)| !self.is_copy_waiting && is_due(item))?;
         self.is_copy_waiting = is_copy;
         Some(item)
     }

@@ -8,11 +8,12 @@ use vireo_protocol::call::{self, Call};
 use vireo_protocol::limits::MAX_CIPHERTEXT_BYTES;
 use vireo_protocol::{
     AccountId, AccountInfo, AccountRequest, ApiError, CommittedRoute, Cursor, Envelope, Ephemeral,
-    ErrorCode, KeyBundle, KeyQuery, MessageKey, MessageStatus, ReadTimeline, Receipt, RelayId,
-    RouteRank, SecretKey, SettingsPage, SettingsQuery, Signed, StandbyPolicy, Submit,
-    TimelineEntry, TimelinePage, Timestamp,
+    ErrorCode, KeyBundle, KeyQuery, MessageCopy, MessageKey, MessageStatus, ReadTimeline, Receipt,
+    RelayId, RouteRank, SecretKey, SettingsPage, SettingsQuery, SharedBody, Signed, StandbyPolicy,
+    Submit, TimelineEntry, TimelinePage, Timestamp,
 };
 
+use super::CopySubmission;
 use super::driver::{Command, Driver};
 use super::federation::create_timer;
 use super::login::Connector;
@@ -207,12 +208,39 @@ impl DeviceSession {
         self.send_command(Command::Submit(accepted));
     }
 
+    /// Queues the copies of one message, which take one upload unless the home has protocol version 3.
+    /// Each is ordered and retried like a message of [`Self::submit_batch`], and has its own callback.
+    ///
+    /// # Panics
+    ///
+    /// If the number of `callbacks` is not that of the copies.
+    pub fn submit_copies(&self, submission: CopySubmission, callbacks: Vec<SubmitCallback>) {
+        assert_eq!(callbacks.len(), submission.copies().len(), "each copy needs one callback");
+        match submission.validate() {
+            Ok(()) if callbacks.is_empty() => {}
+            Ok(()) => self.send_command(Command::SubmitCopies(submission, callbacks)),
+            Err(error) => {
+                callbacks.into_iter().for_each(|callback| callback(Err(error.clone().into())))
+            }
+        }
+    }
+
+    /// Queues copies during the call, like [`Self::submit_copies`], and returns the result of each.
+    pub fn submit_unsigned_copies(
+        &self,
+        body: SharedBody,
+        copies: Vec<MessageCopy>,
+    ) -> impl Future<Output = Vec<Result<Saved>>> + use<> {
+        let (callbacks, results): (_, Vec<_>) = copies.iter().map(|_| create_callback()).unzip();
+        self.submit_copies(CopySubmission::Unsigned { body, copies }, callbacks);
+        futures_util::future::join_all(results)
+    }
+
     /// Queues one message during the call, like [`Self::submit_batch`].
     pub fn submit(&self, submission: Submission) -> impl Future<Output = Result<Saved>> + use<> {
-        let (sender, receiver) = oneshot::channel();
-        let callback: SubmitCallback = Box::new(move |result| drop(sender.send(result)));
+        let (callback, result) = create_callback();
         self.submit_batch([(submission, callback)]);
-        async { receiver.await.map_err(|_| Error::Closed)? }
+        result
     }
 
     /// Streams the entries after `after`, in place of any earlier subscription.
@@ -352,4 +380,11 @@ impl DeviceSession {
         // The driver ends early only with its runtime, which the dropped reply reports.
         let _ = self.commands.send(command);
     }
+}
+
+/// Returns a callback, and the result that it gets.
+fn create_callback() -> (SubmitCallback, impl Future<Output = Result<Saved>>) {
+    let (sender, receiver) = oneshot::channel();
+    let callback: SubmitCallback = Box::new(move |result| drop(sender.send(result)));
+    (callback, async { receiver.await.map_err(|_| Error::Closed)? })
 }

@@ -63,6 +63,12 @@ impl<T> FairQueue<T> {
         Some(next)
     }
 
+    /// Returns false only if no item for `recipient` is queued.
+    pub fn may_hold_item(&self, recipient: AccountId) -> bool {
+        let flow = self.flows.get(&recipient);
+        flow.is_some_and(|flow| !flow.backlog.is_empty() || !self.sparse.is_empty())
+    }
+
     pub fn finish_item(&mut self, recipient: AccountId, byte_count: usize) {
         if let Entry::Occupied(mut flow) = self.flows.entry(recipient) {
             flow.get_mut().unfinished_bytes -= byte_count;

@@ -20,6 +20,7 @@ mod relay_clock;
 mod relay_url;
 mod socket;
 mod stall;
+mod submission;
 mod submit_queue;
 mod subscription;
 mod tag_keys;
@@ -32,7 +33,7 @@ pub use federation::Federation;
 pub(crate) use federation::{CONNECTION_ROUND_TRIP_COUNT, create_directory_client};
 pub use options::SessionOptions;
 pub use relay_url::RelayUrl;
-pub use submit_queue::{Submission, SubmitCallback};
+pub use submission::{CopySubmission, MAX_PART_BYTES, Submission, SubmitCallback};
 pub use tag_keys::TagKeyCache;
 pub(crate) use tag_keys::TagKeys;
 #[cfg(feature = "load-driver")]

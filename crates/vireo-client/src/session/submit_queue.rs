@@ -1,47 +1,23 @@
 //! Pipelined submits that keep their order across retries (go-back-N). No I/O.
 
 use std::collections::{BTreeMap, HashMap};
+use std::ops::Range;
 use std::time::Duration;
 
 use tokio::time::Instant;
 use vireo_protocol::limits::MAX_CLOCK_SKEW;
 use vireo_protocol::{
     AccountId, Blob, Envelope, ErrorCode, FederationId, FlowId, Message, MessageKey, MessageStatus,
-    SecretKey, Submit, Timestamp,
+    SecretKey, Submit, SubmitMany, Timestamp,
 };
 use vireo_reliability::PendingRequests;
 
-use super::SessionOptions;
 use super::copy_barriers::{CopyBarriers, Dependency};
 use super::fair_queue::{Class, FairQueue};
 use super::upload_window::{MAX_WINDOW_BYTES, Transmission, UploadWindow};
+use super::{CopySubmission, SessionOptions, Submission, SubmitCallback};
 use crate::draft::Saved;
 use crate::{Error, Result};
-
-/// A message for [`DeviceSession::submit_batch`](super::DeviceSession::submit_batch).
-#[derive(Clone, Debug)]
-pub enum Submission {
-    /// The session signs the message just before its first transmission.
-    Unsigned {
-        /// The receiving account.
-        recipient: AccountId,
-        /// The payload.
-        ciphertext: Blob,
-        /// The key of an earlier attempt; `None` assigns the device's next key.
-        key: Option<MessageKey>,
-    },
-    /// An envelope that the caller has stored. A [sent copy](Message::is_sent_copy) is saved before each
-    /// later submission with a higher key, unless the home refuses it.
-    Signed {
-        /// The message.
-        envelope: Envelope,
-        /// The sending account's incarnation when the envelope was signed.
-        incarnation: u64,
-    },
-}
-
-/// Gets the final result of a submission, on the session's task: it must not block.
-pub type SubmitCallback = Box<dyn FnOnce(Result<Saved>) + Send>;
 
 /// Who signs new submissions, and under which incarnation and clock.
 pub(super) struct Signer<'a> {
@@ -52,13 +28,42 @@ pub(super) struct Signer<'a> {
     pub now: Timestamp,
 }
 
+/// One request.
+#[allow(clippy::large_enum_variant, reason = "it is passed on at once")]
+pub(super) enum Upload {
+    One(Submit),
+    /// The request lacks the `after` of its submits.
+    Many(Box<SubmitMany>, Vec<Submit>),
+}
+
+#[allow(clippy::large_enum_variant, reason = "most are single messages")]
+enum HeldItem {
+    One(Submission, SubmitCallback),
+    Many(CopySubmission, Vec<SubmitCallback>),
+}
+
+struct WindowEntry {
+    submit: Submit,
+    callback: SubmitCallback,
+    /// None for a copy, which has not passed the fair queue.
+    class: Option<Class>,
+    byte_count: usize,
+}
+
 #[derive(Default)]
 pub(super) struct SubmitQueue {
     /// Never transmitted.
     waiting: FairQueue<(Submission, SubmitCallback)>,
-    barriers: CopyBarriers<(Submission, SubmitCallback)>,
+    barriers: CopyBarriers<HeldItem>,
     /// Signed and without a final result, by sequence number.
-    window: BTreeMap<u64, (Submit, SubmitCallback, Class)>,
+    window: BTreeMap<u64, WindowEntry>,
+    /// By the sequence number of its first copy, each request whose copies are all in `window`. Once one
+    /// has a final result, the others are repeated alone, so that a refused copy is never saved later.
+    copy_requests: BTreeMap<u64, Box<SubmitMany>>,
+    /// The entries of `window` that are copies. Only their size is limited.
+    copy_count: usize,
+    /// Whether the home has protocol version 4.
+    accepts_copies: bool,
     window_bytes: usize,
     /// The part of `window_bytes` that `upload` limits.
     backlog_bytes: usize,
@@ -68,8 +73,8 @@ pub(super) struct SubmitQueue {
     backlog_paused_until: Option<Instant>,
     next_sequence: u64,
     first_unsent_sequence: u64,
-    /// The sequence number of each unanswered request id.
-    unanswered: PendingRequests<(u64, Transmission)>,
+    /// The sequence numbers of each unanswered request id.
+    unanswered: PendingRequests<(Range<u64>, Transmission)>,
     /// For each recipient, the highest key transmitted in this pass that is not known to be saved.
     unconfirmed_keys: HashMap<AccountId, MessageKey>,
     last_assigned_key: MessageKey,
@@ -90,8 +95,8 @@ impl SubmitQueue {
         Self { last_assigned_key, ..Self::default() }
     }
 
-    pub fn start_connection(&mut self, round_trip: Duration) {
-        self.upload = UploadWindow::new(round_trip);
+    pub fn start_connection(&mut self, round_trip: Duration, accepts_copies: bool) {
+        (self.upload, self.accepts_copies) = (UploadWindow::new(round_trip), accepts_copies);
         self.damaged_since.clear();
     }
 
@@ -102,29 +107,41 @@ impl SubmitQueue {
     }
 
     pub fn push_submission(&mut self, submission: Submission, callback: SubmitCallback) {
+        self.push_item(submission.is_sent_copy(), HeldItem::One(submission, callback));
+    }
+
+    /// `callbacks` has one item for each copy.
+    pub fn push_copies(&mut self, submission: CopySubmission, callbacks: Vec<SubmitCallback>) {
+        self.push_item(false, HeldItem::Many(submission, callbacks));
+    }
+
+    fn push_item(&mut self, is_sent_copy: bool, item: HeldItem) {
         if self.waiting.item_count() + self.barriers.held_count() >= MAX_WAITING_SUBMISSIONS {
-            return callback(Err(Error::InvalidArgument(format!(
+            return item.fail(&Error::InvalidArgument(format!(
                 "the session already holds {MAX_WAITING_SUBMISSIONS} unsent submissions"
-            ))));
+            )));
         }
-        self.barriers.hold_item(submission.is_sent_copy(), (submission, callback));
+        self.barriers.hold_item(is_sent_copy, item);
         self.release_submissions();
     }
 
+    /// Stops at copies, which enter the window directly.
     fn release_submissions(&mut self) {
-        while let Some((submission, callback)) = self.barriers.release_item() {
+        while let Some(HeldItem::One(submission, callback)) =
+            self.barriers.release_item(|item| matches!(item, HeldItem::One(..)))
+        {
             let (recipient, byte_count) =
                 (submission.recipient(), count_bytes(submission.ciphertext()));
             self.waiting.push_item(recipient, byte_count, (submission, callback));
         }
     }
 
-    /// Passes each submit that is due to `transmit`, which returns its request id.
+    /// Passes each request that is due to `transmit`, which returns its request id.
     pub fn poll_transmit(
         &mut self,
         now: Instant,
         signer: &Signer<'_>,
-        mut transmit: impl FnMut(Submit) -> u64,
+        mut transmit: impl FnMut(Upload) -> u64,
     ) {
         self.backlog_paused_until.take_if(|time| *time <= now);
         if let Some(retry_at) = self.retry_at {
@@ -134,70 +151,120 @@ impl SubmitQueue {
             self.restart_transmission();
         }
         self.fill_window(signer);
-        for (&sequence, (submit, ..)) in self.window.range(self.first_unsent_sequence..) {
-            if self.unanswered_limit.is_some_and(|limit| self.unanswered.len() >= limit) {
-                self.first_unsent_sequence = sequence;
+        while self.admit_copies(signer) {
+            self.fill_window(signer);
+        }
+        while let Some((&sequence, _)) = self.window.range(self.first_unsent_sequence..).next() {
+            self.first_unsent_sequence = sequence;
+            let request = self.copy_requests.get(&sequence).filter(|_| self.accepts_copies);
+            let sequences =
+                sequence..sequence + request.map_or(1, |request| request.copies.len() as u64);
+            let must_wait = |sequence| matches!(self.find_dependency(sequence), Dependency::Answer);
+            if self.unanswered_limit.is_some_and(|limit| self.unanswered.len() >= limit)
+                || sequences.clone().any(must_wait)
+            {
                 return;
             }
-            let Message { flow, key, .. } = submit.envelope.message;
-            let highest_key = self.unconfirmed_keys.get(&flow.recipient).copied();
-            let previous_key = highest_key.filter(|&previous| previous < key);
-            let Dependency::After(after) =
-                self.barriers.find_dependency(sequence, flow, key, previous_key)
-            else {
-                self.first_unsent_sequence = sequence;
-                return;
+            let upload = match request.cloned() {
+                Some(request) => {
+                    let submits = sequences.clone().map(|sequence| self.start_submit(sequence));
+                    Upload::Many(request, submits.collect())
+                }
+                None => Upload::One(self.start_submit(sequence)),
             };
-            self.unconfirmed_keys
-                .insert(flow.recipient, highest_key.map_or(key, |highest| highest.max(key)));
             let transmission = self.upload.start_transmission(now, self.unanswered.is_empty());
-            let request_id = transmit(Submit { after, ..submit.clone() });
-            self.unanswered.insert_with_id(request_id, (sequence, transmission));
+            self.first_unsent_sequence = sequences.end;
+            self.unanswered.insert_with_id(transmit(upload), (sequences, transmission));
             self.waiting_since.get_or_insert(now);
         }
         self.first_unsent_sequence = self.next_sequence;
     }
 
+    fn find_dependency(&self, sequence: u64) -> Dependency {
+        let Message { flow, key, .. } = self.window[&sequence].submit.envelope.message;
+        let highest_key = self.unconfirmed_keys.get(&flow.recipient).copied();
+        self.barriers.find_dependency(sequence, flow, key, highest_key.filter(|&other| other < key))
+    }
+
+    /// Returns the submit with `sequence`, which waits for no answer, and records its transmission.
+    fn start_submit(&mut self, sequence: u64) -> Submit {
+        let Dependency::After(after) = self.find_dependency(sequence) else {
+            unreachable!("the caller has checked, and an earlier copy only raises the previous key")
+        };
+        let submit = Submit { after, ..self.window[&sequence].submit.clone() };
+        let Message { flow, key, .. } = submit.envelope.message;
+        let highest_key = self.unconfirmed_keys.entry(flow.recipient).or_insert(key);
+        *highest_key = key.max(*highest_key);
+        submit
+    }
+
     /// Returns whether [`Self::poll_transmit`] may have work.
     pub fn has_unsent(&self) -> bool {
-        self.waiting.item_count() > 0
+        self.waiting.item_count() + self.barriers.held_count() > 0
             || self.backlog_paused_until.is_some()
             || self.retry_at.is_some()
             || self.first_unsent_sequence < self.next_sequence
     }
 
     pub fn is_empty(&self) -> bool {
-        self.waiting.item_count() == 0 && self.window.is_empty()
+        self.waiting.item_count() + self.barriers.held_count() == 0 && self.window.is_empty()
     }
 
     pub fn is_unanswered(&self, request_id: u64) -> bool {
         self.unanswered.get(request_id).is_some()
     }
 
+    /// Returns the number of submits in an unanswered request.
+    pub fn count_submits(&self, request_id: u64) -> usize {
+        self.unanswered.get(request_id).map_or(0, |(sequences, _)| sequences.clone().count())
+    }
+
+    /// `results` has one item for each of the request's submits.
     pub fn handle_response(
         &mut self,
         request_id: u64,
-        result: Result<MessageStatus>,
+        results: impl IntoIterator<Item = Result<MessageStatus>>,
         now: Instant,
         relay_time: Timestamp,
         options: &SessionOptions,
     ) {
-        let Some((sequence, transmission)) = self.unanswered.remove(request_id) else { return };
+        let Some((sequences, transmission)) = self.unanswered.remove(request_id) else { return };
         match self.unanswered.iter().next() {
             None => self.waiting_since = None,
             Some((oldest_id, _)) if request_id < oldest_id => self.waiting_since = Some(now),
             Some(_) => {}
         }
+        let previous_bytes = self.window_bytes;
+        for (sequence, result) in sequences.zip(results) {
+            if !self.schedule_retry(sequence, &result, now, relay_time, options) {
+                self.finish_submit(sequence, result, transmission, now);
+            }
+        }
+        if self.window_bytes < previous_bytes {
+            self.upload.record_response(transmission, previous_bytes - self.window_bytes, now);
+            self.unanswered_limit = self.unanswered_limit.map(|limit| limit.saturating_add(1));
+        }
+    }
+
+    /// Returns false if `result` is final.
+    fn schedule_retry(
+        &mut self,
+        sequence: u64,
+        result: &Result<MessageStatus>,
+        now: Instant,
+        relay_time: Timestamp,
+        options: &SessionOptions,
+    ) -> bool {
         // Retrying a key that leads this session's clock too would delay every other message.
         let has_future_key = || {
-            let submit = self.window.get(&sequence).map(|(submit, ..)| submit);
+            let submit = self.window.get(&sequence).map(|entry| &entry.submit);
             submit.is_some_and(|submit| {
                 submit.envelope.message.key.timestamp() > relay_time + MAX_CLOCK_SKEW
             })
         };
         let mut may_be_repaired =
             || now < *self.damaged_since.entry(sequence).or_insert(now) + DAMAGE_RETRY_PERIOD;
-        if let Err(error) = &result
+        if let Err(error) = result
             && (error.is_retryable()
                 || error.is_refusal(ErrorCode::DataDamaged) && may_be_repaired())
             && !(error.is_refusal(ErrorCode::KeyInFuture) && has_future_key())
@@ -210,17 +277,37 @@ impl SubmitQueue {
                 // `after_not_saved` as the first refusal follows a final one and is no congestion.
                 self.failure_count += u32::from(!error.is_refusal(ErrorCode::AfterNotSaved));
             }
-            return;
+            return true;
         }
-        let Some((submit, callback, class)) = self.window.remove(&sequence) else { return };
+        false
+    }
+
+    fn finish_submit(
+        &mut self,
+        sequence: u64,
+        result: Result<MessageStatus>,
+        transmission: Transmission,
+        now: Instant,
+    ) {
+        let Some(entry) = self.window.remove(&sequence) else { return };
+        let WindowEntry { submit, callback, class, byte_count } = entry;
         self.damaged_since.remove(&sequence);
         self.barriers.finish_copy(sequence);
-        let Message { flow, key, ciphertext } = submit.envelope.message;
-        let byte_count = count_bytes(&ciphertext);
+        let Message { flow, key, .. } = submit.envelope.message;
         self.window_bytes -= byte_count;
-        self.waiting.finish_item(flow.recipient, byte_count);
-        self.upload.record_response(transmission, byte_count, now);
-        if class == Class::Backlog {
+        if class.is_some() {
+            self.waiting.finish_item(flow.recipient, byte_count);
+        } else {
+            self.copy_count -= 1;
+            // A home of protocol version 3 answers each copy alone.
+            let request = self.copy_requests.range(..=sequence).next_back();
+            if let Some((&first_sequence, request)) = request
+                && sequence - first_sequence < request.copies.len() as u64
+            {
+                self.copy_requests.remove(&first_sequence);
+            }
+        }
+        if class == Some(Class::Backlog) {
             self.backlog_bytes -= byte_count;
             if std::mem::take(&mut self.is_submission_expected) && self.backlog_bytes == 0 {
                 // The backlog keeps two thirds of the link, however many queries there are.
@@ -234,7 +321,6 @@ impl SubmitQueue {
             self.unconfirmed_keys.remove(&flow.recipient);
         }
         self.failure_count = 0;
-        self.unanswered_limit = self.unanswered_limit.map(|limit| limit.saturating_add(1));
         callback(result.map(|status| Saved { key, status }));
     }
 
@@ -248,13 +334,15 @@ impl SubmitQueue {
     }
 
     pub fn fail_all(&mut self, error: &Error) {
-        let mut failed = std::mem::replace(self, Self::new(self.last_assigned_key));
-        let callbacks = failed.window.into_values().map(|(_, callback, _)| callback);
-        let waiting = std::iter::from_fn(|| failed.waiting.pop_item(true));
-        let waiting = waiting.map(|(item, _)| item).chain(failed.barriers.into_held_items());
-        for callback in callbacks.chain(waiting.map(|(_, callback)| callback)) {
+        let mut failed = std::mem::replace(
+            self,
+            Self { accepts_copies: self.accepts_copies, ..Self::new(self.last_assigned_key) },
+        );
+        failed.window.into_values().for_each(|entry| (entry.callback)(Err(error.clone())));
+        while let Some(((_, callback), _)) = failed.waiting.pop_item(true) {
             callback(Err(error.clone()));
         }
+        failed.barriers.into_held_items().for_each(|item| item.fail(error));
     }
 
     /// Returns when the window is next repeated, or the backlog's pause ends.
@@ -268,7 +356,9 @@ impl SubmitQueue {
 
     /// Waits until half of the window is free, so that one signature covers many messages.
     fn fill_window(&mut self, signer: &Signer<'_>) {
-        if self.window.len() > MAX_WINDOW_MESSAGES / 2 || self.window_bytes > MAX_WINDOW_BYTES / 2 {
+        if self.count_single_messages() > MAX_WINDOW_MESSAGES / 2
+            || self.window_bytes > MAX_WINDOW_BYTES / 2
+        {
             return;
         }
         let backlog_limit = self.upload.limit_bytes();
@@ -276,7 +366,7 @@ impl SubmitQueue {
             && self.backlog_paused_until.is_none();
         let mut messages = Vec::new();
         let mut entries = Vec::new();
-        while self.window.len() + messages.len() < MAX_WINDOW_MESSAGES
+        while self.count_single_messages() + messages.len() < MAX_WINDOW_MESSAGES
             && self.window_bytes < MAX_WINDOW_BYTES
             && let Some(((submission, callback), class)) =
                 self.waiting.pop_item(is_backlog_due && self.backlog_bytes < backlog_limit)
@@ -286,6 +376,8 @@ impl SubmitQueue {
             if class == Class::Backlog {
                 self.backlog_bytes += byte_count;
             }
+            let create_entry =
+                move |submit| WindowEntry { submit, callback, class: Some(class), byte_count };
             match submission {
                 Submission::Signed { envelope, incarnation } => {
                     if envelope.message.is_sent_copy() {
@@ -293,23 +385,71 @@ impl SubmitQueue {
                         self.release_submissions();
                     }
                     let submit = Submit::new(envelope, None, incarnation);
-                    self.window.insert(self.next_sequence, (submit, callback, class));
+                    self.window.insert(self.next_sequence, create_entry(submit));
                 }
                 Submission::Unsigned { recipient, ciphertext, key } => {
                     let key = key.unwrap_or_else(|| self.assign_key(signer.now));
                     let device = signer.device_key.to_id();
                     let flow = FlowId { sender: signer.account, device, recipient };
                     messages.push(Message { flow, key, ciphertext });
-                    entries.push((self.next_sequence, callback, class));
+                    entries.push((self.next_sequence, create_entry));
                 }
             }
             self.next_sequence += 1;
         }
         let envelopes = Envelope::sign_batch(&messages, signer.federation, signer.device_key);
-        for (envelope, (sequence, callback, class)) in envelopes.into_iter().zip(entries) {
+        for (envelope, (sequence, create_entry)) in envelopes.into_iter().zip(entries) {
             let submit = Submit::new(envelope, None, signer.incarnation);
-            self.window.insert(sequence, (submit, callback, class));
+            self.window.insert(sequence, create_entry(submit));
         }
+    }
+
+    /// Moves the first held copies to the window, once each earlier message to one of their
+    /// recipients is there. Returns whether it did.
+    fn admit_copies(&mut self, signer: &Signer<'_>) -> bool {
+        let is_due = |item: &HeldItem| match item {
+            HeldItem::One(..) => false,
+            HeldItem::Many(submission, _) => {
+                self.window_bytes <= MAX_WINDOW_BYTES / 2
+                    && !submission
+                        .copies()
+                        .iter()
+                        .any(|copy| self.waiting.may_hold_item(copy.recipient))
+            }
+        };
+        let Some(HeldItem::Many(submission, callbacks)) = self.barriers.release_item(is_due) else {
+            return false;
+        };
+        let request = match submission {
+            CopySubmission::Signed(request) => request,
+            CopySubmission::Unsigned { body, copies } => {
+                let Signer { federation, account, device_key, incarnation, now } = *signer;
+                let key =
+                    MessageKey::generate_range_after(self.last_assigned_key, now, copies.len());
+                self.last_assigned_key = key.add_offset(copies.len() - 1);
+                SubmitMany::sign(account, key, body, copies, incarnation, federation, device_key)
+                    .into()
+            }
+        };
+        let (first_sequence, mut body_bytes) = (self.next_sequence, request.body.byte_count());
+        let entries = request.to_submits().into_iter().zip(callbacks).zip(&request.copies);
+        for ((submit, callback), copy) in entries {
+            let byte_count = std::mem::take(&mut body_bytes) + count_bytes(&copy.part);
+            self.window.insert(
+                self.next_sequence,
+                WindowEntry { submit, callback, class: None, byte_count },
+            );
+            self.window_bytes += byte_count;
+            self.copy_count += 1;
+            self.next_sequence += 1;
+        }
+        self.copy_requests.insert(first_sequence, request);
+        self.release_submissions();
+        true
+    }
+
+    fn count_single_messages(&self) -> usize {
+        self.window.len() - self.copy_count
     }
 
     fn assign_key(&mut self, now: Timestamp) -> MessageKey {
@@ -318,22 +458,13 @@ impl SubmitQueue {
     }
 }
 
-impl Submission {
-    fn recipient(&self) -> AccountId {
+impl HeldItem {
+    fn fail(self, error: &Error) {
         match self {
-            Self::Unsigned { recipient, .. } => *recipient,
-            Self::Signed { envelope, .. } => envelope.message.flow.recipient,
-        }
-    }
-
-    fn is_sent_copy(&self) -> bool {
-        matches!(self, Self::Signed { envelope, .. } if envelope.message.is_sent_copy())
-    }
-
-    pub(super) fn ciphertext(&self) -> &Blob {
-        match self {
-            Self::Unsigned { ciphertext, .. } => ciphertext,
-            Self::Signed { envelope, .. } => &envelope.message.ciphertext,
+            Self::One(_, callback) => callback(Err(error.clone())),
+            Self::Many(_, callbacks) => {
+                callbacks.into_iter().for_each(|callback| callback(Err(error.clone())))
+            }
         }
     }
 }
@@ -356,7 +487,7 @@ mod tests {
     use std::collections::HashSet;
 
     use rand::prelude::*;
-    use vireo_protocol::{ApiError, Signature};
+    use vireo_protocol::{ApiError, MessageCopy, SharedBody, Signature};
 
     use super::*;
 
@@ -389,7 +520,50 @@ mod tests {
 
     #[test]
     fn flows_keep_their_order_through_refusals_reordered_responses_and_lost_connections() {
-        (0..300).for_each(check_seed);
+        (0..600).for_each(check_seed);
+    }
+
+    #[test]
+    fn copies_take_one_request_behind_their_recipients_backlog_unless_the_home_has_version_3() {
+        let device_key = &SecretKey::from_seed([1; 32]);
+        let (signer, options) = (create_signer(device_key), SessionOptions::default());
+        for (accepts_copies, expected) in [(true, vec![1, 1, 1000]), (false, vec![1; 1002])] {
+            let (mut queue, now) = (SubmitQueue::default(), Instant::now());
+            queue.start_connection(Duration::ZERO, accepts_copies);
+            for _ in 0..2 {
+                let (recipient, ciphertext) = (AccountId([7; 32]), vec![0; 99_000].into());
+                queue.push_submission(
+                    Submission::Unsigned { recipient, ciphertext, key: None },
+                    Box::new(drop),
+                );
+            }
+            let create_copy =
+                |index| MessageCopy::new(AccountId([index as u8; 32]), Blob::default());
+            let (body, copies) = (SharedBody::default(), (0..1000).map(create_copy).collect());
+            let callbacks = (0..1000).map(|_| Box::new(drop) as SubmitCallback).collect();
+            queue.push_copies(CopySubmission::Unsigned { body, copies }, callbacks);
+            let mut submit_counts = Vec::new();
+            while !queue.is_empty() {
+                let first_id = submit_counts.len();
+                queue.poll_transmit(now, &signer, |upload| {
+                    submit_counts.push(if let Upload::Many(_, submits) = upload {
+                        submits.len()
+                    } else {
+                        1
+                    });
+                    submit_counts.len() as u64 - 1
+                });
+                for (id, &count) in submit_counts.iter().enumerate().skip(first_id) {
+                    let results = vec![Ok(MessageStatus::Pending); count];
+                    queue.handle_response(id as u64, results, now, signer.now, &options);
+                }
+            }
+            assert_eq!(submit_counts, expected);
+            assert_eq!(
+                (queue.window_bytes, queue.copy_count, queue.copy_requests.len()),
+                (0, 0, 0)
+            );
+        }
     }
 
     #[test]
@@ -425,7 +599,8 @@ mod tests {
                         .push_submission(Submission::Signed { envelope, incarnation: 1 }, callback);
                 }
                 let mut submits = Vec::new();
-                queue.poll_transmit(now, &signer, |submit| {
+                queue.poll_transmit(now, &signer, |upload| {
+                    let Upload::One(submit) = upload else { unreachable!() };
                     submits.push(submit);
                     submits.len() as u64
                 });
@@ -441,7 +616,7 @@ mod tests {
                         saved_keys.insert(key);
                         Ok(MessageStatus::Pending)
                     };
-                    queue.handle_response(request_id, result, now, signer.now, &options);
+                    queue.handle_response(request_id, [result], now, signer.now, &options);
                 }
                 now += Duration::from_secs(3600);
             }
@@ -468,7 +643,7 @@ mod tests {
             });
             assert_eq!(request_count, expected_count);
             for request_id in 1..=request_count {
-                queue.handle_response(request_id, result.clone(), now, signer.now, &options);
+                queue.handle_response(request_id, [result.clone()], now, signer.now, &options);
             }
             (result, now) = (Ok(MessageStatus::Pending), now + Duration::from_secs(60));
         }
@@ -489,10 +664,10 @@ mod tests {
         for attempt_index in 0..5 {
             assert!(results.try_recv().is_err(), "got a result before attempt {attempt_index}");
             if attempt_index == 2 {
-                queue.start_connection(Duration::ZERO);
+                queue.start_connection(Duration::ZERO, true);
             }
             queue.poll_transmit(now, &signer, |_| attempt_index);
-            queue.handle_response(attempt_index, Err(error.clone()), now, signer.now, &options);
+            queue.handle_response(attempt_index, [Err(error.clone())], now, signer.now, &options);
             now += DAMAGE_RETRY_PERIOD / 2;
         }
         assert_eq!(results.try_recv(), Ok(Err(error)));
@@ -528,13 +703,14 @@ mod tests {
                 Submission::Unsigned { recipient, ciphertext: vec![0; length].into(), key: None };
             queue.push_submission(submission, Box::new(drop));
         };
-        queue.start_connection(round_trip);
+        queue.start_connection(round_trip, true);
         (0..20_000_000 / length).for_each(|_| push_message(&mut queue, AccountId([4; 32]), length));
         let (mut now, mut link_free_at, mut text_queued_at) = (started_at, started_at, None);
         let (mut busy_time, mut max_wait, mut request_id) = (Duration::ZERO, Duration::ZERO, 0);
         let mut responses = std::collections::VecDeque::new();
         loop {
-            queue.poll_transmit(now, &signer, |submit| {
+            queue.poll_transmit(now, &signer, |upload| {
+                let Upload::One(submit) = upload else { unreachable!() };
                 let Message { flow, ciphertext, .. } = submit.envelope.message;
                 let is_text = flow.recipient == signer.account;
                 link_free_at = link_free_at.max(now);
@@ -556,7 +732,7 @@ mod tests {
             let Some((id, arrival_time, is_text)) = responses.pop_front() else { break };
             now = arrival_time;
             text_queued_at.take_if(|_| is_text);
-            queue.handle_response(id, Ok(MessageStatus::Pending), now, signer.now, &options);
+            queue.handle_response(id, [Ok(MessageStatus::Pending)], now, signer.now, &options);
         }
         assert!(!queue.has_unsent());
         (max_wait, busy_time.div_duration_f64(now - started_at))
@@ -574,6 +750,7 @@ mod tests {
         let options = SessionOptions { max_backoff: Duration::ZERO, ..SessionOptions::default() };
         let (mut queue, mut home, mut now) =
             (SubmitQueue::default(), Home::default(), Instant::now());
+        queue.start_connection(Duration::ZERO, seed % 3 != 1);
         let (result_sender, results) = std::sync::mpsc::channel();
         let mut indexes = 0..MESSAGE_COUNT;
         let mut responses = Vec::new();
@@ -582,30 +759,52 @@ mod tests {
                 0 => {
                     responses.clear();
                     queue.restart_transmission();
+                    queue.start_connection(Duration::ZERO, !seed.is_multiple_of(3));
                 }
                 1..30 => {
-                    for index in indexes.by_ref().take(1) {
-                        let (recipient, ciphertext) =
-                            (AccountId([index % 2; 32]), vec![index].into());
+                    // From seed 300, some messages are copies.
+                    let copy_count = if seed < 300 { 0 } else { random.random_range(0..4) };
+                    let create_message = |index: u8| {
                         let sender = result_sender.clone();
                         let callback = move |result: Result<Saved>| {
                             sender.send((index, result.is_ok())).unwrap()
                         };
-                        queue.push_submission(
-                            Submission::Unsigned { recipient, ciphertext, key: None },
-                            Box::new(callback),
-                        );
+                        let copy = MessageCopy::new(AccountId([index % 2; 32]), vec![index].into());
+                        (copy, Box::new(callback) as SubmitCallback)
+                    };
+                    let (copies, mut callbacks): (Vec<_>, Vec<_>) =
+                        indexes.by_ref().take(copy_count.max(1)).map(create_message).unzip();
+                    match copies.first().cloned() {
+                        Some(MessageCopy { recipient, part, .. }) if copy_count == 0 => queue
+                            .push_submission(
+                                Submission::Unsigned { recipient, ciphertext: part, key: None },
+                                callbacks.remove(0),
+                            ),
+                        Some(_) => queue.push_copies(
+                            CopySubmission::Unsigned { body: SharedBody::default(), copies },
+                            callbacks,
+                        ),
+                        None => {}
                     }
                 }
                 30..100 if !responses.is_empty() => {
-                    let (id, result) = responses.remove(random.random_range(0..responses.len()));
-                    queue.handle_response(id, result, now, signer.now, &options);
+                    let (id, results): (_, Vec<_>) =
+                        responses.remove(random.random_range(0..responses.len()));
+                    queue.handle_response(id, results, now, signer.now, &options);
                 }
                 _ => now += Duration::from_millis(100),
             }
-            queue.poll_transmit(now, &signer, |submit| {
+            queue.poll_transmit(now, &signer, |upload| {
+                let submits = match upload {
+                    Upload::One(submit) => vec![submit],
+                    Upload::Many(mut request, submits) => {
+                        request.copy_unsigned_fields(&submits);
+                        request.to_submits()
+                    }
+                };
                 let id = responses.last().map_or(0, |(id, _)| id + 1);
-                responses.push((id, home.handle_submit(&submit, random.random_ratio(1, 20))));
+                let handle_submit = |submit| home.handle_submit(submit, random.random_ratio(1, 20));
+                responses.push((id, submits.iter().map(handle_submit).collect()));
                 id
             });
             if indexes.is_empty() && !queue.has_unsent() && responses.is_empty() {

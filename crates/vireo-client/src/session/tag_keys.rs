@@ -112,6 +112,15 @@ impl Tagger {
 
     /// Adds the tags for which the device has keys, and queues a request for each other key.
     pub fn add_tags(&mut self, submit: &mut Submit, now: Instant) {
+        submit.extensions.0.clear();
+        let home_key = self.home.and_then(|home| self.find_key(home, now));
+        let home_tag = home_key.map(|key| key.compute_tag(&submit.envelope));
+        submit.extensions.0.extend(home_tag.map(SubmitExtension::HomeTag));
+        self.add_recipient_tag(submit, now);
+    }
+
+    /// Like [`Self::add_tags`], for a copy. The home verifies one signature for 32 of those.
+    pub fn add_recipient_tag(&mut self, submit: &mut Submit, now: Instant) {
         let Some(home) = self.home else { return };
         let (recipient, mut content) =
             (submit.envelope.message.flow.recipient, self.cache.0.content.lock());
@@ -121,20 +130,19 @@ impl Tagger {
             insert_bounded(&mut content.homes, recipient, guess);
             guess
         });
-        let keys = [home, recipient_home].map(|relay| (relay, content.keys.get(&relay).copied()));
         drop(content);
-        let [home_tag, recipient_tag] = keys.map(|(relay, key)| {
-            if key.is_none() {
-                self.queue_request(relay, now);
-            }
-            key.map(|key| key.compute_tag(&submit.envelope))
-        });
-        let extensions = [
-            home_tag.map(SubmitExtension::HomeTag),
-            recipient_tag.map(SubmitExtension::RecipientTag),
-            Some(SubmitExtension::RecipientHome(recipient_home)),
-        ];
-        submit.extensions = extensions.into_iter().flatten().collect();
+        let tag = self.find_key(recipient_home, now).map(|key| key.compute_tag(&submit.envelope));
+        submit.extensions.0.extend(tag.map(SubmitExtension::RecipientTag));
+        submit.extensions.0.push(SubmitExtension::RecipientHome(recipient_home));
+    }
+
+    /// Queues a request for the key of `relay` if the device lacks it.
+    fn find_key(&mut self, relay: RelayId, now: Instant) -> Option<TagKey> {
+        let key = self.cache.0.content.lock().keys.get(&relay).copied();
+        if key.is_none() {
+            self.queue_request(relay, now);
+        }
+        key
     }
 
     /// Stores a home that the relay has reported, and requests its key unless the device has it.

@@ -44,6 +44,19 @@ pub struct Message {
     pub size_bytes: u32,
     /// Index of the `[[streams]]` entry.
     pub stream_index: u16,
+    /// Which submit carries it.
+    pub upload: Upload,
+}
+
+/// How a message reaches the sender's home.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Upload {
+    /// In a submit of its own.
+    Separate,
+    /// As the first copy of a submit with a shared body.
+    FirstCopy,
+    /// As a further copy of the submit of the device's previous message.
+    NextCopy,
 }
 
 impl Message {

@@ -1,12 +1,13 @@
 //! The messages of one `[[streams]]` entry.
 
 use rustc_hash::{FxHashMap, FxHashSet};
+use vireo_protocol::limits::{MAX_SHARED_BODY_BYTES, MAX_SUBMIT_RECIPIENTS};
 
-use super::Message;
 use super::graph::ContactGraph;
 use super::online::OnlineSet;
 use super::population::{AccountIndex, Population};
 use super::presence::Presence;
+use super::{Message, Upload};
 use crate::random::Generator;
 use crate::time::{PRELOAD_TIME, SECOND, Time, from_seconds};
 use crate::workload::{Stream, StreamKind, Workload};
@@ -102,10 +103,24 @@ impl Source<'_> {
         let mut count = 0;
         for _ in 0..shortest + self.generator.sample_index(longest - shortest + 1) {
             let size_bytes = self.sample_size();
-            for &recipient in recipients.iter().take(max_count - count) {
+            let is_shared = self.stream.shared_body && size_bytes as usize <= MAX_SHARED_BODY_BYTES;
+            for (index, &recipient) in recipients.iter().take(max_count - count).enumerate() {
+                let upload = match index % MAX_SUBMIT_RECIPIENTS {
+                    _ if !is_shared => Upload::Separate,
+                    0 => Upload::FirstCopy,
+                    _ => Upload::NextCopy,
+                };
                 let stream_index = self.stream_index;
-                let message =
-                    Message { id: 0, time, sender, device, recipient, size_bytes, stream_index };
+                let message = Message {
+                    id: 0,
+                    time,
+                    sender,
+                    device,
+                    recipient,
+                    size_bytes,
+                    stream_index,
+                    upload,
+                };
                 emit(message);
                 count += 1;
                 if let Some(reply) = self.sample_reply(&message) {
@@ -197,6 +212,7 @@ impl Source<'_> {
             device: self.generator.sample_item(&devices)?,
             recipient: message.sender,
             size_bytes: REPLY_SIZE_BYTES,
+            upload: Upload::Separate,
             ..*message
         })
     }

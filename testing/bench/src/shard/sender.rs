@@ -3,8 +3,8 @@
 use std::sync::Arc;
 
 use tokio_util::task::TaskTracker;
-use vireo_client::session::{Saved, Submission, SubmitCallback};
-use vireo_protocol::{Envelope, FlowId, MessageKey};
+use vireo_client::session::{CopySubmission, Saved, Submission, SubmitCallback};
+use vireo_protocol::{Blob, Envelope, FlowId, MessageCopy, MessageKey, SharedBody};
 
 use super::connection::Connection;
 use super::driver::Driver;
@@ -12,7 +12,7 @@ use super::signatures::PreparedSignature;
 use super::tag_keys::MISSING_KEY_INTERVAL;
 use crate::payload::{compute_content_hash, generate_payload};
 use crate::records::Resubmission;
-use crate::schedule::Message;
+use crate::schedule::{Message, MessageId, Upload};
 use crate::time::{MILLISECOND, PRELOAD_TIME, Time, from_seconds};
 
 /// Passes the messages at `send_indices` to the adapter. `tracker` counts each until its result.
@@ -21,37 +21,79 @@ pub fn send_messages(
     send_indices: impl Iterator<Item = usize>,
     tracker: &TaskTracker,
 ) {
-    let driver = &connection.driver;
-    let now = driver.get_clock().now();
-    connection.session.submit_batch(send_indices.map(|index| {
-        let message = &driver.schedule.outgoing[index];
-        let recipient = driver.identities.get_account_id(message.recipient);
-        if index % MISSING_KEY_INTERVAL == 0 && message.time != PRELOAD_TIME {
-            driver.access_device(message.device, |state| {
-                state.tag_keys.remove_recipient_key(recipient)
-            });
+    let (driver, send_indices) = (&connection.driver, Vec::from_iter(send_indices));
+    let (messages, now) = (&driver.schedule.outgoing, driver.get_clock().now());
+    let is_same_batch = |&previous: &usize, &next: &usize| {
+        matches!(
+            (messages[previous].upload, messages[next].upload),
+            (Upload::Separate, Upload::Separate)
+                | (Upload::FirstCopy | Upload::NextCopy, Upload::NextCopy)
+        )
+    };
+    for indices in send_indices.chunk_by(is_same_batch) {
+        let sends = indices.iter().map(|&index| record_send(connection, index, now, tracker));
+        match messages[indices[0]].upload {
+            Upload::Separate => submit_separately(connection, sends),
+            Upload::FirstCopy | Upload::NextCopy => submit_copies(connection, sends),
         }
-        let ciphertext = generate_payload(&driver.client_generator, message);
-        let flow =
-            FlowId { sender: connection.account_id, device: connection.device_id, recipient };
-        let record = &mut driver.records.lock().sends[index];
-        record.called_at = now;
-        record.summary.content_hash = compute_content_hash(&flow, &ciphertext);
-        let (connection, token) = (connection.clone(), tracker.token());
-        let callback: SubmitCallback = Box::new(move |result| {
-            handle_result(connection, index, result);
-            drop(token);
-        });
-        let submission = match driver.prepared_signatures.lock().pop_front() {
+    }
+}
+
+/// A message's flow and payload, and the callback that records its result.
+type PreparedSend = (FlowId, Blob, SubmitCallback);
+
+fn record_send(
+    connection: &Arc<Connection>,
+    index: usize,
+    now: Time,
+    tracker: &TaskTracker,
+) -> PreparedSend {
+    let driver = &connection.driver;
+    let message = &driver.schedule.outgoing[index];
+    let recipient = driver.identities.get_account_id(message.recipient);
+    // The session tags all copies of a submit at once, so a whole submit lacks its keys or none.
+    let sample = if message.upload == Upload::Separate { index } else { message.time as usize };
+    if sample.is_multiple_of(MISSING_KEY_INTERVAL) && message.time != PRELOAD_TIME {
+        driver
+            .access_device(message.device, |state| state.tag_keys.remove_recipient_key(recipient));
+    }
+    let ciphertext = generate_payload(&driver.client_generator, message);
+    let flow = FlowId { sender: connection.account_id, device: connection.device_id, recipient };
+    let record = &mut driver.records.lock().sends[index];
+    record.called_at = now;
+    record.summary.content_hash = compute_content_hash(&flow, &ciphertext);
+    let (connection, token) = (connection.clone(), tracker.token());
+    let callback: SubmitCallback = Box::new(move |result| {
+        handle_result(connection, index, result);
+        drop(token);
+    });
+    (flow, ciphertext, callback)
+}
+
+fn submit_separately(connection: &Connection, sends: impl Iterator<Item = PreparedSend>) {
+    connection.session.submit_batch(sends.map(|(flow, ciphertext, callback)| {
+        let submission = match connection.driver.prepared_signatures.lock().pop_front() {
             Some(PreparedSignature { key, proof, signature }) => {
                 let message = vireo_protocol::Message { flow, key, ciphertext };
                 let envelope = Envelope { message, proof: proof.into(), signature };
                 Submission::Signed { envelope, incarnation: 1 }
             }
-            None => Submission::Unsigned { recipient, ciphertext, key: None },
+            None => Submission::Unsigned { recipient: flow.recipient, ciphertext, key: None },
         };
         (submission, callback)
     }));
+}
+
+/// A copy's part is its message ID.
+fn submit_copies(connection: &Connection, sends: impl Iterator<Item = PreparedSend>) {
+    let mut body = SharedBody::default();
+    let split_payload = |(flow, payload, callback): PreparedSend| {
+        let (id, tail) = payload.split_at(size_of::<MessageId>());
+        body.tail = payload.slice_ref(tail).into();
+        (MessageCopy::new(flow.recipient, id.to_vec().into()), callback)
+    };
+    let (copies, callbacks) = sends.map(split_payload).unzip();
+    connection.session.submit_copies(CopySubmission::Unsigned { body, copies }, callbacks);
 }
 
 fn handle_result(connection: Arc<Connection>, index: usize, result: vireo_client::Result<Saved>) {

@@ -19,13 +19,15 @@ pub struct PreparedSignature {
 
 /// Returns one item for each message of the load phase, in order. Returns none if the devices must
 /// sign while they send: a prepared key is older than its message by the rest of the setup, which
-/// matters for deadlines and clock faults, and a replaced device has another signing key.
+/// matters for deadlines and clock faults, a replaced device has another signing key, and the
+/// session assigns the keys of copies.
 pub fn prepare_signatures(driver: &Driver) -> VecDeque<PreparedSignature> {
     let (schedule, workload) = (&driver.schedule, &driver.schedule.workload);
     let message_count = schedule.outgoing.len() - schedule.count_preload_messages();
     if !workload.faults.is_empty()
         || !schedule.presence.device_events.is_empty()
         || workload.relays.delivery_window_s < MIN_DELIVERY_WINDOW_S
+        || workload.streams.iter().any(|stream| stream.shared_body)
         || message_count > MAX_PREPARED_COUNT
     {
         return VecDeque::new();

@@ -178,6 +178,8 @@ pub struct Stream {
     #[serde(default)]
     pub group_size_weights: Vec<(usize, f64)>,
     #[serde(default)]
+    pub shared_body: bool,
+    #[serde(default)]
     pub online_recipient_fraction: f64,
     #[serde(default)]
     pub reply_probability: f64,

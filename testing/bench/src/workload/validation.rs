@@ -174,6 +174,10 @@ fn validate_stream(workload: &Workload, stream: &Stream) -> Result<()> {
     if stream.kind == StreamKind::Group {
         check_weights("group_size_weights", stream.group_size_weights.iter().map(|pair| pair.1))?;
     }
+    ensure!(
+        stream.kind == StreamKind::Group || !stream.shared_body,
+        "shared_body needs kind = \"group\""
+    );
     for &(size, _) in &stream.group_size_weights {
         check_value("a size in group_size_weights", size, 1..=MAX_LIST_LENGTH)?;
     }

@@ -88,9 +88,15 @@ impl Redis {
 
 impl System for Redis {
     async fn send_message(&self, sender: usize, _: usize, payload: Bytes) -> Result<()> {
+        self.send_copies(sender, vec![payload]).await
+    }
+
+    async fn send_copies(&self, sender: usize, payloads: Vec<Bytes>) -> Result<()> {
         let RedisOptions { process_count, outbox_count, .. } = self.options;
         let mut connection = self.senders[sender].lock().await;
-        connection.queue_append(sender / process_count % outbox_count, &payload);
+        for payload in &payloads {
+            connection.queue_append(sender / process_count % outbox_count, payload);
+        }
         connection.execute_commands(|_, _| {}).await
     }
 

@@ -3,6 +3,7 @@
 import type { Exchange } from "../client/transport.js";
 import type {
   CommittedRoute,
+  CopyResult,
   Flow,
   MessageStatus,
   Placement,
@@ -129,6 +130,19 @@ function indexMessage(
   message.statuses.push({ status, start: exchange.start, end: exchange.end });
 }
 
+/** Returns the single submits that a request with many copies stands for, or else `exchange`. */
+function expandCopies(exchange: Exchange): Exchange[] {
+  if (!exchange.submits) return [exchange];
+  return exchange.submits.map((body, index) => {
+    const single = { ...exchange, path: "/v1/messages", body };
+    if (exchange.status !== 200) return single;
+    const result = (exchange.response as { results: CopyResult[] }).results[index];
+    if (result?.key !== body.envelope.message.key) throw new Error(`no result for ${body.envelope.message.key}`);
+    if (!result.error) return { ...single, response: result };
+    return { ...single, status: result.error.code === "unavailable" ? 503 : 409, response: result.error };
+  });
+}
+
 function indexRead({ messages }: Observations, account: AccountHistory, exchange: Exchange): void {
   const page = exchange.response as TimelinePage;
   const query = new URL(exchange.path, exchange.url).searchParams;
@@ -152,6 +166,7 @@ export function indexHistory(records: HistoryRecord[]): Observations {
   const observations: Observations = { records, accounts: new Map(), messages: new Map() };
   for (const exchange of records
     .filter((record) => record.type === "exchange")
+    .flatMap(expandCopies)
     .sort((left, right) => left.end - right.end)) {
     const id = exchange.account;
     if (!id) continue;

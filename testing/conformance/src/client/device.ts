@@ -4,6 +4,8 @@ import { generateKeyPairSync } from "node:crypto";
 import { setTimeout as sleep } from "node:timers/promises";
 import { computeRank } from "./routes.js";
 import {
+  addKeyOffset,
+  COPIES_PER_SIGNATURE,
   createMessageKey,
   DEVICE_LIST,
   exportPublicKey,
@@ -18,6 +20,7 @@ import { getTime, type Relay, type Request, RequestError, type Transport } from 
 import type {
   AccountInfo,
   CommittedRoute,
+  CopyResult,
   DeviceList,
   Envelope,
   Placement,
@@ -25,6 +28,8 @@ import type {
   Route,
   SavedMessage,
   Signed,
+  Submit,
+  SubmitMany,
   TimelinePage,
 } from "./types.js";
 
@@ -96,12 +101,43 @@ export class Device {
   }
 
   createEnvelope(recipient: string, ciphertext: Buffer): Envelope {
-    this.lastKeyTimestamp = Math.max(Date.now(), this.lastKeyTimestamp + 1);
     return this.signer.signMessage({
       flow: { sender: this.account.id, device: this.signer.id, recipient },
-      key: createMessageKey(this.lastKeyTimestamp),
+      key: this.assignKey(),
       ciphertext: ciphertext.toString("base64"),
     });
+  }
+
+  /** Returns a request that sends `head`, its own part and `tail` to each recipient, and the submits that it stands for. */
+  createCopies(head: Buffer, parts: [recipient: string, part: Buffer][], tail: Buffer): [SubmitMany, Submit[]] {
+    const [sender, device, firstKey] = [this.account.id, this.signer.id, this.assignKey()];
+    const { incarnation } = this.route;
+    const envelopes = this.signer.signCopies(
+      parts.map(([recipient, part], index) => ({
+        flow: { sender, device, recipient },
+        key: addKeyOffset(firstKey, index),
+        ciphertext: Buffer.concat([head, part, tail]).toString("base64"),
+      })),
+    );
+    const request = {
+      sender,
+      device,
+      first_key: firstKey,
+      body: { head: head.toString("base64"), tail: tail.toString("base64") },
+      copies: parts.map(([recipient, part]) => ({ recipient, part: part.toString("base64") })),
+      signatures: envelopes.filter((_, index) => index % COPIES_PER_SIGNATURE === 0).map(({ signature }) => signature),
+      incarnation,
+    };
+    return [request, envelopes.map((envelope) => ({ envelope, after: null, incarnation }))];
+  }
+
+  submitCopies(body: SubmitMany, submits: Submit[]): Promise<{ results: CopyResult[] }> {
+    return this.requestHome({ method: "POST", path: "/v1/copies", body, submits });
+  }
+
+  private assignKey(): string {
+    this.lastKeyTimestamp = Math.max(Date.now(), this.lastKeyTimestamp + 1);
+    return createMessageKey(this.lastKeyTimestamp);
   }
 
   submitEnvelope(

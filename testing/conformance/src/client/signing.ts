@@ -23,6 +23,7 @@ import type {
 } from "./types.js";
 
 const PUBLIC_KEY_BYTES = 32;
+export const COPIES_PER_SIGNATURE = 32;
 
 export function decodeId(id: string): Buffer {
   return Buffer.from(bech32m.decodeToBytes(id).bytes);
@@ -161,13 +162,42 @@ export function verifyDescriptor(federation: string, relay: string, signed: Sign
   return signed.record;
 }
 
-/** Returns a random UUIDv7 for `timestamp`, in Unix milliseconds. */
+function formatMessageKey(hexDigits: string): string {
+  return hexDigits.replace(/^(.{8})(.{4})(.{4})(.{4})/, "$1-$2-$3-$4-");
+}
+
+/** Returns a random UUIDv7 for `timestamp`, in Unix milliseconds, that 2^60 valid keys follow. */
 export function createMessageKey(timestamp: number): string {
   const bytes = randomBytes(16);
   bytes.writeUIntBE(timestamp, 0, 6);
   bytes[6] = 0x70 | (bytes.readUInt8(6) & 0x0f);
-  bytes[8] = 0x80 | (bytes.readUInt8(8) & 0x3f);
-  return bytes.toString("hex").replace(/^(.{8})(.{4})(.{4})(.{4})/, "$1-$2-$3-$4-");
+  bytes[8] = 0x80 | (bytes.readUInt8(8) & 0x1f);
+  return formatMessageKey(bytes.toString("hex"));
+}
+
+export function addKeyOffset(key: string, offset: number): string {
+  return formatMessageKey((BigInt(`0x${key.replaceAll("-", "")}`) + BigInt(offset)).toString(16).padStart(32, "0"));
+}
+
+function computeDigest({ flow, key, ciphertext }: Message): Buffer {
+  return createHash("sha256")
+    .update(Buffer.of(0))
+    .update(Buffer.concat([flow.sender, flow.device, flow.recipient].map(decodeId)))
+    .update(key.replaceAll("-", ""), "hex")
+    .update(ciphertext, "base64")
+    .digest();
+}
+
+/** Returns the Merkle root of the non-empty `envelopes`, and extends the proof of each. */
+function buildTree(envelopes: Envelope[]): Buffer {
+  const [first] = envelopes;
+  if (first && envelopes.length === 1) return computeDigest(first.message);
+  const middle = Math.floor(envelopes.length / 2);
+  const [left, right] = [buildTree(envelopes.slice(0, middle)), buildTree(envelopes.slice(middle))];
+  for (const [index, { proof }] of envelopes.entries()) proof.push((index < middle ? right : left).toString("base64"));
+  return createHash("sha256")
+    .update(Buffer.concat([Buffer.of(1), ...[left, right].sort(Buffer.compare)]))
+    .digest();
 }
 
 /** A new Ed25519 key that signs records for one federation. */
@@ -188,13 +218,16 @@ export class Signer {
   }
 
   signMessage(message: Message): Envelope {
-    const { sender, device, recipient } = message.flow;
-    const digest = createHash("sha256")
-      .update(Buffer.of(0))
-      .update(Buffer.concat([sender, device, recipient].map(decodeId)))
-      .update(message.key.replaceAll("-", ""), "hex")
-      .update(message.ciphertext, "base64")
-      .digest();
-    return { message, proof: [], signature: this.signRecord(ENVELOPE_ROOT, digest).signature };
+    return { message, proof: [], signature: this.signRecord(ENVELOPE_ROOT, computeDigest(message)).signature };
+  }
+
+  signCopies(messages: Message[]): Envelope[] {
+    const envelopes = messages.map((message): Envelope => ({ message, proof: [], signature: "" }));
+    for (let start = 0; start < envelopes.length; start += COPIES_PER_SIGNATURE) {
+      const block = envelopes.slice(start, start + COPIES_PER_SIGNATURE);
+      const { signature } = this.signRecord(ENVELOPE_ROOT, buildTree(block));
+      for (const envelope of block) envelope.signature = signature;
+    }
+    return envelopes;
   }
 }

@@ -5,7 +5,7 @@ import https from "node:https";
 import { text } from "node:stream/consumers";
 import tls from "node:tls";
 import { decodeId, exportPublicKey } from "./signing.js";
-import type { Problem } from "./types.js";
+import type { Problem, Submit } from "./types.js";
 
 const REQUEST_TIMEOUT_MS = 3000;
 
@@ -20,6 +20,8 @@ export interface Request {
   body?: unknown;
   /** The account on whose behalf the request is made. It is recorded, not sent. */
   account?: string;
+  /** The submits that a request with many copies stands for. They are recorded, not sent. */
+  submits?: Submit[];
 }
 
 /** One attempt. `start` and `end` are monotonic Unix milliseconds; `status` is 0 if no response arrived. */

@@ -73,6 +73,23 @@ export interface Submit {
   incarnation: number;
 }
 
+export interface SubmitMany {
+  sender: string;
+  device: string;
+  first_key: string;
+  body: { head: string; tail: string };
+  copies: { recipient: string; part: string }[];
+  signatures: string[];
+  incarnation: number;
+}
+
+/** Has either `status` or `error`. */
+export interface CopyResult {
+  key: string;
+  status?: MessageStatus;
+  error?: Problem;
+}
+
 export type MessageStatus = "pending" | "overdue" | "delivered" | "unknown" | { expired: string };
 
 export interface SavedMessage {

@@ -37,7 +37,7 @@ export async function repeatStep(
   }
 }
 
-/** Sends pipelined bursts, races two contents under one key, and repeats or alters earlier submits. */
+/** Sends pipelined bursts and copies, races two contents under one key, and repeats or alters earlier submits. */
 export function createSendStep(device: Device, recipients: string[], random: Random): Step {
   const submits: Submit[] = [];
   const sendSubmit = ({ envelope, incarnation, after }: Submit) =>
@@ -61,6 +61,13 @@ export function createSendStep(device: Device, recipients: string[], random: Ran
     const results = await Promise.all([...burst, ...conflicts].map(sendSubmit));
     for (const [index, submit] of burst.entries()) if (!results[index]) await sendSubmit(submit);
     submits.unshift(...burst);
+    if (random.drawFraction() < 0.2) {
+      const members = recipients.filter((member) => member === recipient || random.drawFraction() < 0.3);
+      const parts = members.map((member, index): [string, Buffer] => [member, randomBytes(index % 2)]);
+      const [request, copies] = device.createCopies(randomBytes(8), parts, randomBytes(16));
+      await ignoreRefusal(device.submitCopies(request, copies), SUBMIT_REFUSALS);
+      submits.unshift(...copies);
+    }
     submits.splice(RESUBMIT_BUFFER_SIZE);
 
     const earlier = random.chooseItem(submits, SKEW);

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use vireo_protocol::{
-    AccountId, AccountResponse, ApiError, Envelope, ErrorCode, FlowId, MessageKey, Route, Submit,
+    AccountId, ApiError, Envelope, ErrorCode, FlowId, MessageKey, MessageStatus, Route, Submit,
     Timestamp,
 };
 
@@ -29,7 +29,7 @@ impl IdempotencyChecker {
     pub fn observe_result(
         &mut self,
         submit: &Submit,
-        result: &Result<AccountResponse, ApiError>,
+        result: &Result<MessageStatus, ApiError>,
     ) -> CheckResult {
         let (sender, key) = (submit.envelope.message.flow.sender, submit.envelope.message.key);
         let Some((original, _)) = self.saved.get(&(sender, key)) else {

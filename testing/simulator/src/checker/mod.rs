@@ -11,7 +11,7 @@ use vireo_core::Output;
 use vireo_protocol::limits::MAX_PAGE_ENTRIES;
 use vireo_protocol::{
     AccountId, AccountRequest, AccountResponse, ApiError, Cursor, ErrorCode, Event, ExpiryReason,
-    MessageStatus, ReadTimeline, Route,
+    Message, MessageStatus, ReadTimeline, Route,
 };
 
 use self::idempotency::IdempotencyChecker;
@@ -19,6 +19,7 @@ use self::order::OrderChecker;
 use self::outcome::OutcomeChecker;
 pub use self::standby::StandbyChecker;
 use crate::directory::Registers;
+use crate::fixtures::list_submit_results;
 use crate::node::{Effect, Node};
 
 /// What a run can violate.
@@ -118,15 +119,17 @@ impl Checkers {
             {
                 Ok(())
             }
-            (Output::Reply { result, .. }, Some((.., AccountRequest::Submit(submit)))) => {
-                self.submits.observe_result(submit, result)?;
-                let Ok(AccountResponse::Saved(status)) = result else { return Ok(()) };
-                self.outcomes.observe_status(
-                    submit.envelope.message.flow,
-                    submit.envelope.message.key,
-                    *status,
-                    registers,
-                )
+            (
+                Output::Reply { result, .. },
+                Some((.., request @ (AccountRequest::Submit(_) | AccountRequest::SubmitMany(_)))),
+            ) => {
+                list_submit_results(request, result).into_iter().try_for_each(|(submit, result)| {
+                    self.submits.observe_result(&submit, &result)?;
+                    let Message { flow, key, .. } = submit.envelope.message;
+                    result.map_or(Ok(()), |status| {
+                        self.outcomes.observe_status(flow, key, status, registers)
+                    })
+                })
             }
             (
                 Output::Reply { result: Ok(AccountResponse::Timeline(page)), .. },

@@ -19,6 +19,9 @@ pub struct Bounds {
     /// Messages in the flow. Message `n`, from 1, is overdue after `n` clock ticks.
     #[arg(long, default_value_t = 1)]
     pub message_count: u8,
+    /// Submits all messages as the copies of one body. They are overdue after one clock tick.
+    #[arg(long)]
+    pub shared_body: bool,
     /// Moves of the sender, each to the other of two relays.
     #[arg(long, default_value_t = 1)]
     pub sender_move_count: u8,

@@ -251,6 +251,7 @@ impl State {
                 );
                 Ok(())
             }
+            Action::Submit if self.remaining.shared_body => self.submit_copies(),
             Action::Submit => self.submit_message(create_key(self.submitted_count), None),
             Action::SubmitInvalid { relay } => {
                 self.submit_message(create_key(self.submitted_count), Some(relay))
@@ -413,6 +414,22 @@ impl State {
         Ok(())
     }
 
+    /// Submits every message at once. The model has no quota, so it saves all of them or none.
+    fn submit_copies(&mut self) -> CheckResult {
+        let (flow, route) = (create_flow(), self.get_route(0));
+        let flows = vec![flow; self.remaining.message_count.into()];
+        let copies = create_copies(&flows, create_key(0), route.incarnation);
+        copies.to_submits().iter().for_each(|submit| self.checkers.outcomes.observe_submit(submit));
+        let request = AccountRequest::SubmitMany(Box::new(copies));
+        let input =
+            Input::Request { request_id: 0, account: flow.sender, device: flow.device, request };
+        self.run_node(get_relay_index(route.home), Some(input))?;
+        if !self.checkers.submits.list_saved_messages(route).is_empty() {
+            self.submitted_count = std::mem::take(&mut self.remaining.message_count);
+        }
+        Ok(())
+    }
+
     fn change_node(&mut self, relay: usize, change: impl FnOnce(&mut Node)) -> CheckResult {
         change(Arc::make_mut(&mut self.nodes[relay].value));
         self.run_node(relay, None)
@@ -485,8 +502,12 @@ impl State {
     }
 
     pub fn is_complete(&self, bounds: Bounds) -> bool {
+        let get_key = |index: u8| match bounds.shared_body {
+            true => create_key(0).add_offset(index.into()),
+            false => create_key(index),
+        };
         let get_status =
-            |index| self.checkers.outcomes.get_final_status(create_flow(), create_key(index));
+            |index| self.checkers.outcomes.get_final_status(create_flow(), get_key(index));
         let change_count =
             bounds.sender_move_count + bounds.recipient_move_count + bounds.recovery_count;
         self.get_route(0).version + self.get_route(1).version == 2 + u64::from(change_count)

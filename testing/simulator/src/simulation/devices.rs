@@ -21,6 +21,8 @@ use crate::fixtures::*;
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Action {
     Send,
+    /// One submit with copies for several accounts, which may repeat or be unregistered.
+    SendCopies,
     SendToUnregistered,
     SendFromFuture,
     Resubmit,
@@ -36,7 +38,8 @@ pub enum Action {
 }
 
 /// Each action but `Send`, with its weight and the probability that a seed enables it.
-pub const ACTION_WEIGHTS: [(Action, usize, f64); 11] = [
+pub const ACTION_WEIGHTS: [(Action, usize, f64); 12] = [
+    (Action::SendCopies, 15, 0.5),
     (Action::SendToUnregistered, 1, 0.3),
     (Action::SendFromFuture, 1, 0.1),
     (Action::Resubmit, 6, 0.7),
@@ -56,9 +59,16 @@ pub struct Clients {
     /// The requests without a definite result. Their ids index `requests`.
     pub outstanding_ids: Vec<RequestId>,
     requests: Vec<Input>,
-    last_keys: BTreeMap<FlowId, (MessageKey, RequestId)>,
+    last_keys: BTreeMap<FlowId, LastKey>,
     last_timestamp: Timestamp,
     submits: Vec<Submit>,
+}
+
+#[derive(Clone, Copy)]
+struct LastKey {
+    key: MessageKey,
+    request_id: RequestId,
+    incarnation: u64,
 }
 
 impl Clients {
@@ -89,6 +99,12 @@ impl Clients {
         &self.requests[request_id as usize]
     }
 
+    fn assign_key(&mut self, time: Duration) -> MessageKey {
+        self.last_timestamp =
+            (START_TIME + time).max(self.last_timestamp + Duration::from_millis(1));
+        MessageKey::new(self.last_timestamp, [0; 10])
+    }
+
     fn learn_route(&mut self, route: Route) {
         let known = self.routes[get_account_index(route.account)].get_or_insert(route);
         if route.rank() > known.rank() {
@@ -113,6 +129,18 @@ impl Simulation {
             Action::Send => {
                 (0..self.random.random_range(1..=3)).for_each(|_| self.send_message(route, flow))
             }
+            Action::SendCopies => {
+                let copy_count = self.random.random_range(1..=4);
+                // The checker cannot judge `AccountNotFound` for an account that is about to register.
+                let draw_flow = |_| {
+                    let route = self.clients.routes.choose(&mut self.random).copied().flatten();
+                    let route = route.filter(|_| self.random.random_bool(0.95));
+                    let recipient = route.map_or(create_account_id(9), |route| route.account);
+                    FlowId { recipient, ..flow }
+                };
+                let flows = Vec::from_iter((0..copy_count).map(draw_flow));
+                self.send_copies(route, &flows)
+            }
             Action::SendToUnregistered => {
                 self.send_message(route, FlowId { recipient: create_account_id(9), ..flow })
             }
@@ -126,13 +154,11 @@ impl Simulation {
             }
             action @ (Action::Resubmit | Action::ResubmitChanged) => {
                 let Some(submit) = self.clients.submits.choose(&mut self.random) else { return };
-                let message = &submit.envelope.message;
-                let envelope = create_envelope(
-                    message.flow,
-                    message.key,
-                    u8::from(action == Action::ResubmitChanged),
-                );
-                self.start_submit(Submit { envelope, after: None, ..submit.clone() });
+                let mut submit = Submit { after: None, ..submit.clone() };
+                if action == Action::ResubmitChanged {
+                    submit.envelope.message.ciphertext = vec![1].into();
+                }
+                self.start_submit(submit);
             }
             Action::Move => self.start_placement(create_move(route.move_to(home))),
             Action::UnsolicitedHop => {
@@ -222,7 +248,16 @@ impl Simulation {
             .get_request(request_id)
             .account()
             .expect("a device's request names an account");
-        let is_refused = result.is_err();
+        let is_final = |code: ErrorCode| {
+            code == ErrorCode::KeyInFuture || !(code.is_retryable() || code == ErrorCode::Moved)
+        };
+        if let Input::Request { request, .. } = self.clients.get_request(request_id) {
+            for (submit, result) in list_submit_results(request, &result) {
+                if result.is_err_and(|error| is_final(error.code)) {
+                    self.remove_dependencies(submit.envelope.message.key);
+                }
+            }
+        }
         let is_definite = match result {
             Ok(AccountResponse::Placement(PlacementStatus::Complete(route))) => {
                 self.clients.learn_route(route.route);
@@ -240,76 +275,89 @@ impl Simulation {
                 }
                 true
             }
+            Ok(AccountResponse::SavedMany(results)) => results
+                .iter()
+                .all(|result| result.as_ref().err().is_none_or(|error| is_final(error.code))),
             Ok(_) => true,
             Err(ApiError { code, route, .. }) => {
                 route.into_iter().for_each(|route| self.clients.learn_route(route.route));
-                code == ErrorCode::KeyInFuture || !(code.is_retryable() || code == ErrorCode::Moved)
+                is_final(code)
             }
         };
         if is_definite {
             self.clients.outstanding_ids.retain(|outstanding_id| *outstanding_id != request_id);
         }
-        if is_definite && is_refused {
-            self.remove_dependencies(request_id);
-        }
         Ok(())
     }
 
-    /// Lets the successor of a refused submit proceed without it.
-    fn remove_dependencies(&mut self, request_id: RequestId) {
-        let Input::Request { request: AccountRequest::Submit(refused), .. } =
-            self.clients.get_request(request_id).clone()
-        else {
-            return;
-        };
+    /// Lets the successor of the submit with `refused_key` proceed without it.
+    fn remove_dependencies(&mut self, refused_key: MessageKey) {
+        let remove_key =
+            |after: &mut Option<MessageKey>| _ = after.take_if(|key| *key == refused_key);
         for outstanding_id in &self.clients.outstanding_ids {
-            if let Input::Request { request: AccountRequest::Submit(submit), .. } =
-                &mut self.clients.requests[*outstanding_id as usize]
-            {
-                submit.after.take_if(|after| *after == refused.envelope.message.key);
+            match &mut self.clients.requests[*outstanding_id as usize] {
+                Input::Request { request: AccountRequest::Submit(submit), .. } => {
+                    remove_key(&mut submit.after)
+                }
+                Input::Request { request: AccountRequest::SubmitMany(submit), .. } => {
+                    submit.copies.iter_mut().for_each(|copy| remove_key(&mut copy.after))
+                }
+                _ => {}
             }
         }
     }
 
     fn send_message(&mut self, route: Route, flow: FlowId) {
-        let clients = &mut self.clients;
-        clients.last_timestamp =
-            (START_TIME + self.time).max(clients.last_timestamp + Duration::from_millis(1));
-        let key = MessageKey::new(clients.last_timestamp, [0; 10]);
-        let previous = clients.last_keys.insert(flow, (key, clients.requests.len() as RequestId));
-        // The key records of an earlier incarnation are lost, so `after` cannot name them.
-        let is_same_incarnation = |request_id| match clients.get_request(request_id) {
-            Input::Request { request: AccountRequest::Submit(submit), .. } => {
-                submit.incarnation == route.incarnation
-            }
-            _ => false,
-        };
+        let key = self.clients.assign_key(self.time);
+        let previous = self.clients.last_keys.get(&flow).copied();
         // A restored device also sends a key below the last one of the earlier incarnation.
-        let lower_key = previous
-            .filter(|(_, request_id)| !is_same_incarnation(*request_id))
-            .map(|(key, _)| MessageKey::new(key.timestamp() - Duration::from_millis(1), [1; 10]));
-        let previous = previous.filter(|(_, request_id)| {
-            self.profile.is_after_used
-                && is_same_incarnation(*request_id)
-                && clients.outstanding_ids.contains(request_id)
-        });
-        let submit = Submit::new(
-            create_envelope(flow, key, 0),
-            previous.map(|(key, _)| key),
-            route.incarnation,
-        );
-        clients.submits.push(submit.clone());
+        let lower_key =
+            previous.filter(|previous| previous.incarnation != route.incarnation).map(|previous| {
+                // The copies of a submit have one timestamp, and their last bytes keep these keys unique.
+                let timestamp = previous.key.timestamp() - Duration::from_millis(1);
+                MessageKey::new(timestamp, [1; 10]).add_offset(previous.key.0[15].into())
+            });
+        let after = self.record_key(route, flow, key);
+        let submit = Submit::new(create_envelope(flow, key, 0), after, route.incarnation);
+        self.clients.submits.push(submit.clone());
         if let Some(key) = lower_key {
             self.start_submit(Submit { envelope: create_envelope(flow, key, 0), ..submit.clone() });
         }
         self.start_submit(submit);
     }
 
+    fn send_copies(&mut self, route: Route, flows: &[FlowId]) {
+        let first_key = self.clients.assign_key(self.time);
+        let mut request = create_copies(flows, first_key, route.incarnation);
+        for (index, &flow) in flows.iter().enumerate() {
+            request.copies[index].after = self.record_key(route, flow, request.get_key(index));
+        }
+        self.clients.submits.extend(request.to_submits());
+        self.start_request(flows[0], AccountRequest::SubmitMany(Box::new(request)));
+    }
+
+    /// Records the next request as the one with the flow's last key. Returns its `after`.
+    fn record_key(&mut self, route: Route, flow: FlowId, key: MessageKey) -> Option<MessageKey> {
+        let (clients, incarnation) = (&mut self.clients, route.incarnation);
+        let request_id = clients.requests.len() as RequestId;
+        let previous = clients.last_keys.insert(flow, LastKey { key, request_id, incarnation })?;
+        // The key records of an earlier incarnation are lost, so `after` cannot name them.
+        (self.profile.is_after_used
+            && previous.incarnation == incarnation
+            && (previous.request_id == request_id
+                || clients.outstanding_ids.contains(&previous.request_id)))
+        .then_some(previous.key)
+    }
+
     fn start_submit(&mut self, submit: Submit) {
-        self.checkers.outcomes.observe_submit(&submit);
-        let flow = submit.envelope.message.flow;
-        let request_id =
-            self.send_request(flow.sender, flow.device, AccountRequest::Submit(submit));
+        self.start_request(submit.envelope.message.flow, AccountRequest::Submit(submit));
+    }
+
+    fn start_request(&mut self, flow: FlowId, request: AccountRequest) {
+        list_submits(&request)
+            .iter()
+            .for_each(|submit| self.checkers.outcomes.observe_submit(submit));
+        let request_id = self.send_request(flow.sender, flow.device, request);
         self.clients.outstanding_ids.push(request_id);
     }
 

@@ -58,6 +58,9 @@ pub(crate) fn handle_request(
         account.authorize_request(device, request)?;
         match *request {
             AccountRequest::Submit(ref submit) => scheduler.submit_message(account, device, submit),
+            AccountRequest::SubmitMany(ref submit) => {
+                scheduler.submit_copies(account, device, submit)
+            }
             AccountRequest::GetStatus(key) => {
                 account.get_message_status(key).map(AccountResponse::Status)
             }

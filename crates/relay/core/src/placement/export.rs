@@ -8,14 +8,13 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use strum::VariantArray;
 use vireo_protocol::{
     AccountId, Chunk, Digest, Pull, PullResult, RegisterOperation, RelayId, Release, Row, Version3,
 };
 use vireo_state::{ReadError, ScanLimit};
 
 use super::PlacementHandler;
-use super::rows::{export_row, find_invalid_envelope};
+use super::rows::{TRANSFERRED_TABLES, find_invalid_envelope, get_row_kind};
 use crate::account::AccountTransaction;
 use crate::damage::{UnreadableRow, ignore_damage};
 use crate::store::{
@@ -90,7 +89,7 @@ impl Export {
     }
 
     pub fn mark_dirty(&mut self, key: Bytes) {
-        if self.cursor.as_ref().is_none_or(|cursor| key <= cursor) {
+        if self.cursor.as_ref().is_none_or(|cursor| key <= cursor) && get_row_kind(&key).is_some() {
             Arc::make_mut(&mut self.dirty_keys).insert(key);
         }
     }
@@ -389,21 +388,28 @@ impl AccountTransaction<'_> {
     fn read_changed_rows(&mut self, export: &mut Export) -> Result<Vec<Row>, UnreadableRow> {
         let mut rows = Vec::new();
         let mut free_bytes = self.transaction.config.chunk_bytes;
-        let mut add_row = |free_bytes: &mut usize, key: Bytes, value: Option<Bytes>| {
-            *free_bytes =
-                free_bytes.saturating_sub(key.len() + value.as_ref().map_or(0, Bytes::len));
-            rows.push(export_row(&key, value));
+        let mut add_row = |account: &mut Self, free_bytes: &mut usize, key: &[u8], value| {
+            let row = account.export_row(key, value)?;
+            let value_length = row.value.as_ref().map_or(0, |value| value.len());
+            *free_bytes = free_bytes.saturating_sub(key.len() + value_length);
+            rows.push(row);
+            Ok::<_, ReadError>(())
         };
         // Changed rows follow the scan, so each is sent once, unless `dirty_keys` is large.
         if let Some(after) = export.cursor.take_if(|_| export.dirty_keys.len() < MAX_DIRTY_KEYS / 4)
         {
-            for &table in Table::VARIANTS {
+            for (_, table) in TRANSFERRED_TABLES {
                 let limit = ScanLimit { row_count: usize::MAX, byte_count: free_bytes };
                 let page = self.scan_table(table, &after, limit)?;
-                page.rows
-                    .into_iter()
-                    .for_each(|(key, value)| add_row(&mut free_bytes, key, Some(value)));
                 export.cursor = page.cursor;
+                for (key, value) in page.rows {
+                    add_row(self, &mut free_bytes, &key, Some(value))?;
+                    // Shared bodies can fill the chunk before the page ends.
+                    if free_bytes == 0 && table == Table::Outbox {
+                        export.cursor = Some(key);
+                        break;
+                    }
+                }
                 if export.cursor.is_some() {
                     break;
                 }
@@ -416,7 +422,7 @@ impl AccountTransaction<'_> {
             let table =
                 Table::from_repr(key[StorageId::BYTE_COUNT]).expect("the key is an account's row");
             let value = self.transaction.state.get(table.keyspace(), &key)?;
-            add_row(&mut free_bytes, key, value);
+            add_row(self, &mut free_bytes, &key, value)?;
             export.sent_key_count += 1;
         }
         Ok(rows)

@@ -11,28 +11,41 @@ use vireo_protocol::{
 };
 
 use super::PlacementHandler;
-use crate::account::{validate_devices, validate_push_subscription};
+use crate::account::{AccountTransaction, validate_devices, validate_push_subscription};
 use crate::store::{
     DeviceCursor, DevicePrekeys, FlowRecord, Header, IndexedMessage, Key, KeyRecord, OutboxRow,
     OutgoingFlow, RowKind, StorageId, TABLE_PREFIX_BYTES, Table, decode_row,
 };
 use crate::{Host, Result};
 
-/// Converts the stored row `key` of an account to its form in the protocol.
-pub(super) fn export_row(key: &[u8], value: Option<Bytes>) -> Row {
-    let mut tables = TRANSFERRED_TABLES.into_iter();
-    let (kind, _) = tables
-        .find(|(_, table)| *table as u8 == key[StorageId::BYTE_COUNT])
-        .expect("the key is an account's row");
-    let key = [&[kind as u8], &key[TABLE_PREFIX_BYTES..]].concat();
-    let value = if kind == RowKind::Outbox { value.map(remove_extensions) } else { value };
-    Row { key: Blob(key.into()), value: value.map(Blob) }
+impl AccountTransaction<'_> {
+    /// Converts the account's stored row `key` to its form in the protocol.
+    pub(super) fn export_row(&mut self, key: &[u8], value: Option<Bytes>) -> Result<Row> {
+        let kind = get_row_kind(key).expect("the row's table is transferred");
+        let key = [&[kind as u8], &key[TABLE_PREFIX_BYTES..]].concat();
+        let value = match value {
+            Some(value) if kind == RowKind::Outbox => Some(self.export_envelope(value)?),
+            value => value,
+        };
+        Ok(Row { key: Blob(key.into()), value: value.map(Blob) })
+    }
+
+    /// A tag that the next home could forward would escape that home's probe. The destination refuses
+    /// a row that is malformed.
+    fn export_envelope(&mut self, value: Bytes) -> Result<Bytes> {
+        let Ok(row) = decode::<OutboxRow>(&value) else { return Ok(value) };
+        #[cfg(feature = "mutants")]
+        if crate::Mutant::MoveOmitsSharedBody.is_enabled(&self.transaction) {
+            return Ok(encode(&row.stored_envelope).into());
+        }
+        Ok(encode(&self.expand_outbox_row(row)?.envelope).into())
+    }
 }
 
-/// A tag that the next home could forward would escape that home's probe. The destination refuses
-/// a row that is malformed.
-fn remove_extensions(outbox_row: Bytes) -> Bytes {
-    decode::<OutboxRow>(&outbox_row).map_or(outbox_row.clone(), |row| encode(&row.envelope).into())
+/// Returns the kind of an account's stored row `key`, unless no move transfers its table.
+pub(super) fn get_row_kind(key: &[u8]) -> Option<RowKind> {
+    let mut tables = TRANSFERRED_TABLES.into_iter();
+    tables.find(|(_, table)| *table as u8 == key[StorageId::BYTE_COUNT]).map(|(kind, _)| kind)
 }
 
 /// Returns the key of a message among `rows` whose signature is invalid.
@@ -221,8 +234,8 @@ fn check_value<T: DeserializeOwned>(row: &Row, is_valid: impl FnOnce(T) -> bool)
         .is_none_or(|value| value.len() <= MAX_VALUE_BYTES && decode(value).is_ok_and(is_valid))
 }
 
-/// The table that stores each kind of row.
-const TRANSFERRED_TABLES: [(RowKind, Table); 15] = [
+/// The table that stores each kind of row, in key order.
+pub(super) const TRANSFERRED_TABLES: [(RowKind, Table); 15] = [
     (RowKind::Header, Table::Header),
     (RowKind::Devices, Table::Devices),
     (RowKind::StandbyRoutes, Table::StandbyRoutes),

@@ -7,7 +7,7 @@ use std::collections::VecDeque;
 use std::collections::hash_map::Entry;
 use std::time::Duration;
 
-use vireo_protocol::{AccountId, AccountRequest, encode};
+use vireo_protocol::{AccountId, AccountRequest, DeviceId, MessageKey, encode};
 
 use super::admission::{Admission, QueueState};
 use super::{Batch, Refusal, shrink_drained_queue};
@@ -78,10 +78,8 @@ impl<C> RequestQueue<C> {
         now: Duration,
     ) -> Result<(), Refusal<C>> {
         self.last_push_at = now;
-        let class = match input {
-            Input::Request { request: AccountRequest::Submit(_), .. } => Class::Submit,
-            _ => Class::Other,
-        };
+        let submit = get_first_message(&input);
+        let class = if submit.is_some() { Class::Submit } else { Class::Other };
         let byte_count = get_request_bytes(&input);
         let request = QueuedRequest { input, completion, class, byte_count, queued_at: now };
         let is_short = self.accounts.is_empty()
@@ -95,10 +93,8 @@ impl<C> RequestQueue<C> {
                 .for_each(|item| self.add_to_account(item));
             state = self.get_state(&request);
         }
-        let result = match &request.input {
-            Input::Request { request: AccountRequest::Submit(submit), device, .. } => {
-                self.admission.admit_submit(*device, submit.envelope.message.key, state, now)
-            }
+        let result = match submit {
+            Some((device, key)) => self.admission.admit_submit(device, key, state, now),
             _ if state.is_full || state.is_account_full => Err(Duration::ZERO),
             _ => Ok(()),
         };
@@ -189,10 +185,24 @@ impl<C> RequestQueue<C> {
     }
 }
 
+/// Returns the device and the first key of a submit.
+fn get_first_message(input: &Input) -> Option<(DeviceId, MessageKey)> {
+    let Input::Request { device, request, .. } = input else { return None };
+    match request {
+        AccountRequest::Submit(submit) => Some((*device, submit.envelope.message.key)),
+        AccountRequest::SubmitMany(submit) => Some((*device, submit.first_key)),
+        _ => None,
+    }
+}
+
+/// Copies count with their expanded size, which is what they cost.
 fn get_request_bytes(input: &Input) -> usize {
     let payload_bytes = match input {
         Input::Request { request: AccountRequest::Submit(submit), .. } => {
             submit.envelope.byte_count()
+        }
+        Input::Request { request: AccountRequest::SubmitMany(submit), .. } => {
+            submit.count_expanded_bytes()
         }
         Input::Request { request: AccountRequest::Acknowledge(_), .. } => 0,
         Input::Request { request, .. } => encode(request).len(),

@@ -17,7 +17,7 @@ use super::outbox::Outbox;
 use super::scheduler::{Phase, Scheduler};
 use crate::account::AccountTransaction;
 use crate::damage::ignore_damage;
-use crate::store::{Destination, OutboxId, Table, Timer, WORK_LIMIT, parse_field};
+use crate::store::{Destination, OutboxId, OutboxRow, Table, Timer, WORK_LIMIT, parse_field};
 use crate::timer::{TimerKind, TimerProgress};
 use crate::transaction::Transaction;
 use crate::{Result, Rule, TrafficClass};
@@ -122,8 +122,8 @@ impl Scheduler {
         }
         let through = transmitted_through.min(outbox.get_highest_overdue_key());
         // The key of a message, not a bound derived from this clock, is overdue soonest at the peer.
-        let envelopes = outbox.read_envelopes(MessageKey::MIN, through, WORK_LIMIT)?;
-        let key = envelopes.last().map_or(first_key, |envelope| envelope.message.key);
+        let rows = outbox.read_rows(MessageKey::MIN, through, WORK_LIMIT)?;
+        let key = rows.last().map_or(first_key, OutboxRow::key);
         self.get_loaded_flow(outbox.id).phase = Phase::Cancelling;
         self.get_loaded_flow(outbox.id).send_request(
             outbox,

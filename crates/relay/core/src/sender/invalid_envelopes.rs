@@ -14,9 +14,9 @@ use std::time::Duration;
 use vireo_protocol::{AccountId, ExpiryReason, MessageKey, MessageStatus};
 use vireo_state::ScanLimit;
 
-use super::outbox::{Outbox, OutboxEntry};
+use super::outbox::{Outbox, OutboxEntry, OutboxMessage};
 use super::scheduler::Scheduler;
-use crate::store::{Destination, OutboxRow};
+use crate::store::Destination;
 use crate::{Result, RuntimeStatus};
 
 /// The accounts that have recently sent an invalid envelope, each with the end of its checks.
@@ -40,9 +40,8 @@ impl FaultySenders {
 
 impl Outbox<'_, '_> {
     pub(super) fn is_envelope_invalid(&mut self, key: MessageKey) -> Result<bool> {
-        let transaction = &mut self.account.transaction;
-        let envelope = transaction.read_row(&self.id.outbox_key(key))?;
-        Ok(envelope.is_some_and(|envelope| !transaction.host.verify_envelope(&envelope)))
+        let message = self.read_message(key)?;
+        Ok(message.is_some_and(|message| !self.account.transaction.host.verify_envelope(&message)))
     }
 
     /// The key has this home's rank, so that it ignores the answer to a probe of an earlier one.
@@ -58,7 +57,7 @@ impl Scheduler {
         &mut self,
         outbox: &mut Outbox<'_, '_>,
         destination: Destination,
-        rows: &[OutboxRow],
+        rows: &[OutboxMessage],
         is_prefix: bool,
     ) -> Result<usize> {
         let host = &mut outbox.account.transaction.host;
@@ -92,12 +91,11 @@ impl Scheduler {
         delivered_through: MessageKey,
     ) -> Result<bool> {
         let limit = ScanLimit::from_row_count(FAULTY_SENDER_WINDOW);
-        let rows =
-            outbox.read_envelopes(MessageKey::MIN, outbox.flow.transmitted_through, limit)?;
+        let rows = outbox.read_messages(MessageKey::MIN, outbox.flow.transmitted_through, limit)?;
         let transaction = &mut outbox.account.transaction;
-        let decide_status = |row: &OutboxRow| {
+        let decide_status = |row: &OutboxMessage| {
             let is_appended = row.message.key <= delivered_through;
-            let is_tagged = row.extensions.get_tag().is_some();
+            let is_tagged = row.tag.is_some();
             #[cfg(feature = "mutants")]
             let (is_appended, is_tagged) = (
                 is_appended && !crate::Mutant::ExpireAppendedEnvelope.is_enabled(transaction),

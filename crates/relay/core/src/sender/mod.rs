@@ -9,6 +9,7 @@ mod probe;
 mod route_check;
 mod routing;
 mod scheduler;
+mod shared_bodies;
 mod submit;
 mod transmit;
 mod unsent;

@@ -1,6 +1,6 @@
 //! One flow's unresolved messages on disk, and the one path that resolves them.
 
-use vireo_protocol::{Event, FlowId, MessageKey, MessageStatus};
+use vireo_protocol::{Envelope, Event, FlowId, MessageKey, MessageStatus, Tag};
 use vireo_state::ScanLimit;
 
 use crate::account::AccountTransaction;
@@ -22,11 +22,41 @@ pub(crate) struct OutboxEntry {
     pub byte_count: u32,
     /// That of its key record, if it is known.
     pub digest: Option<[u8; 12]>,
+    pub body_key: Option<MessageKey>,
 }
 
 impl From<&OutboxRow> for OutboxEntry {
     fn from(row: &OutboxRow) -> Self {
-        Self { key: row.message.key, byte_count: row.byte_count() as u32, digest: None }
+        let body = row.get_body_reference();
+        let byte_count =
+            row.stored_envelope.byte_count() as u32 + body.map_or(0, |body| body.byte_count);
+        Self { key: row.key(), byte_count, digest: None, body_key: body.map(|body| body.key) }
+    }
+}
+
+/// An unresolved message with its whole ciphertext.
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub(crate) struct OutboxMessage {
+    pub envelope: Envelope,
+    /// For the recipient's home.
+    pub tag: Option<Tag>,
+    /// That of the shared body, if its row has one.
+    pub body_key: Option<MessageKey>,
+}
+
+impl std::ops::Deref for OutboxMessage {
+    type Target = Envelope;
+
+    fn deref(&self) -> &Envelope {
+        &self.envelope
+    }
+}
+
+impl From<&OutboxMessage> for OutboxEntry {
+    fn from(message: &OutboxMessage) -> Self {
+        let OutboxMessage { ref envelope, body_key, .. } = *message;
+        let byte_count = envelope.byte_count() as u32;
+        Self { key: envelope.message.key, byte_count, digest: None, body_key }
     }
 }
 
@@ -37,8 +67,25 @@ impl<'o, 'a> Outbox<'o, 'a> {
         Ok(Self { account, id, flow })
     }
 
+    /// Reads the unresolved message `key`.
+    pub fn read_message(&mut self, key: MessageKey) -> Result<Option<OutboxMessage>> {
+        let row = self.account.transaction.read_row(&self.id.outbox_key(key))?;
+        row.map(|row| self.account.expand_outbox_row(row)).transpose()
+    }
+
     /// Reads the unresolved messages above `after` and at most `through`, in key order.
-    pub fn read_envelopes(
+    pub fn read_messages(
+        &mut self,
+        after: MessageKey,
+        through: MessageKey,
+        limit: ScanLimit,
+    ) -> Result<Vec<OutboxMessage>> {
+        let rows = self.read_rows(after, through, limit)?;
+        rows.into_iter().map(|row| self.account.expand_outbox_row(row)).collect()
+    }
+
+    /// Like [`Self::read_messages`], without their shared bodies.
+    pub fn read_rows(
         &mut self,
         after: MessageKey,
         through: MessageKey,
@@ -63,9 +110,9 @@ impl<'o, 'a> Outbox<'o, 'a> {
     /// Returns the lowest unresolved key above `after`.
     pub fn find_pending_key(&mut self, after: MessageKey) -> Result<Option<MessageKey>> {
         Ok(self
-            .read_envelopes(after, MessageKey::MAX, ScanLimit::from_row_count(1))?
+            .read_rows(after, MessageKey::MAX, ScanLimit::from_row_count(1))?
             .first()
-            .map(|envelope| envelope.message.key))
+            .map(OutboxRow::key))
     }
 
     /// Resolves a bounded number of the first messages above `after` and at most `through`. Returns
@@ -76,10 +123,9 @@ impl<'o, 'a> Outbox<'o, 'a> {
         through: MessageKey,
         get_status: impl Fn(MessageKey) -> MessageStatus,
     ) -> Result<usize> {
-        let envelopes = self.read_envelopes(after, through, WORK_LIMIT)?;
-        let attach_status = |row: &OutboxRow| (row.into(), get_status(row.message.key));
-        let verdicts: Vec<(OutboxEntry, MessageStatus)> =
-            envelopes.iter().map(attach_status).collect();
+        let rows = self.read_rows(after, through, WORK_LIMIT)?;
+        let attach_status = |row: &OutboxRow| (row.into(), get_status(row.key()));
+        let verdicts: Vec<(OutboxEntry, MessageStatus)> = rows.iter().map(attach_status).collect();
         self.resolve_entries(&verdicts, after <= self.flow.resolved_through)?;
         Ok(verdicts.len())
     }
@@ -129,6 +175,7 @@ impl<'o, 'a> Outbox<'o, 'a> {
             self.account.transaction.write_row(&record_key, &record);
         }
         self.account.transaction.delete_row(&self.id.outbox_key(key));
+        entry.body_key.map_or(Ok(()), |key| self.account.release_shared_body(key))?;
         let header = &mut self.account.header;
         header.outbox_bytes = header.outbox_bytes.saturating_sub(entry.byte_count.into());
         self.account.transaction.outputs.push(Output::Resolved { flow, key, status });

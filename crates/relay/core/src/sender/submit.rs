@@ -2,32 +2,100 @@
 
 use vireo_protocol::limits::MAX_CLOCK_SKEW;
 use vireo_protocol::{
-    AccountId, AccountResponse, ApiError, DeliverExtension, DeviceId, Envelope, ErrorCode, Message,
-    MessageKey, MessageStatus, Submit,
+    AccountId, AccountResponse, ApiError, Blob, DeviceId, Digest, ErrorCode, Message, MessageKey,
+    MessageStatus, RelayId, Submit, SubmitMany,
 };
 
-use super::outbox::Outbox;
+use super::outbox::{Outbox, OutboxMessage};
 use super::scheduler::Scheduler;
 use super::unsent::UnsentMessage;
 use crate::account::{
     AccountTransaction, RequestError, RequestResult, create_closed_error, create_disk_full_error,
+    separate_refusal,
 };
-use crate::store::{KeyRecord, OutboxRow, parse_field};
+use crate::store::{BodyReference, KeyRecord, OutboxExtension, OutboxId, OutboxRow, parse_field};
 use crate::transaction::Transaction;
 use crate::{Result, Rule, TrafficClass};
 
 impl Scheduler {
-    /// Applies the first matching rule of Submit. The numbers are those of `docs/protocol.md`.
     pub fn submit_message(
         &mut self,
         account: &mut AccountTransaction<'_>,
         device: DeviceId,
         submit: &Submit,
     ) -> RequestResult {
-        let &Submit { ref envelope, after, incarnation, .. } = submit;
-        validate_envelope(account.id(), device, envelope)?;
-        let key = envelope.message.key;
-        let digest = parse_field(&envelope.message.compute_digest().0, 0)?;
+        submit.envelope.validate()?;
+        let message = &submit.envelope.message;
+        check_sender((message.flow.sender, message.flow.device), (account.id(), device))?;
+        let (status, saved) =
+            account.apply_submit(submit.clone(), message.compute_digest(), None)?;
+        saved.into_iter().for_each(|saved| self.schedule_message(saved));
+        Ok(AccountResponse::Saved(status))
+    }
+
+    /// Applies the rules to each copy in turn, and stores the body once for those that are saved.
+    pub fn submit_copies(
+        &mut self,
+        account: &mut AccountTransaction<'_>,
+        device: DeviceId,
+        request: &SubmitMany,
+    ) -> RequestResult {
+        request.validate()?;
+        check_sender((request.sender, request.device), (account.id(), device))?;
+        let mut results = Vec::with_capacity(request.copies.len());
+        let mut saved_copies = Vec::with_capacity(request.copies.len());
+        let mut body_key = None;
+        for ((submit, digest), copy) in
+            request.to_submits_with_digests().into_iter().zip(&request.copies)
+        {
+            let key = body_key.unwrap_or(submit.envelope.message.key);
+            let body = BodyReference { key, byte_count: request.body.byte_count() as u32 };
+            let result = account.apply_submit(submit, digest, Some((body, &copy.part)));
+            results.push(separate_refusal(result)?.map(|(status, saved)| {
+                body_key = body_key.or(saved.is_some().then_some(key));
+                saved_copies.extend(saved);
+                status
+            }));
+        }
+        if let Some(key) = body_key {
+            account.insert_shared_body(key, &request.body, saved_copies.len() as u32);
+        }
+        saved_copies.into_iter().for_each(|saved| self.schedule_message(saved));
+        Ok(AccountResponse::SavedMany(results))
+    }
+
+    /// Changes volatile state, so it follows the handler's last read.
+    fn schedule_message(&mut self, saved: SavedMessage) {
+        let SavedMessage { id, peer, pending_count, message } = saved;
+        self.load_flow(id, peer, TrafficClass::Live, pending_count == 1);
+        self.change_unsent(id, |unsent, in_flight_count| {
+            unsent.record_submit(message, pending_count, in_flight_count)
+        });
+    }
+}
+
+/// A message that rule 8 has saved, with the state of its flow afterwards.
+struct SavedMessage {
+    id: OutboxId,
+    peer: RelayId,
+    pending_count: u64,
+    message: UnsentMessage,
+}
+
+/// A copy's shared body, and its own part of the ciphertext.
+type CopyContent<'c> = (BodyReference, &'c Blob);
+
+impl AccountTransaction<'_> {
+    /// Applies the first matching rule of Submit. The numbers are those of `docs/protocol.md`.
+    fn apply_submit(
+        &mut self,
+        submit: Submit,
+        digest: Digest,
+        copy: Option<CopyContent<'_>>,
+    ) -> Result<(MessageStatus, Option<SavedMessage>), RequestError> {
+        let tag = submit.get_recipient_tag();
+        let (Submit { envelope, after, incarnation, .. }, account) = (submit, self);
+        let (key, digest) = (envelope.message.key, parse_field(&digest.0, 0)?);
 
         // 1. An earlier incarnation may have saved and resolved the key, and its records are lost.
         if incarnation != account.route.incarnation {
@@ -39,7 +107,7 @@ impl Scheduler {
                 return account.refuse_submit(key, Refusal::Conflict);
             }
             account.transaction.record_rule(Rule::SubmitRepeated);
-            return Ok(AccountResponse::Saved(account.derive_status(key, record)));
+            return Ok((account.derive_status(key, record), None));
         }
         // 3. A submit that can never be saved is no retry: a device uses it to query `last_key`.
         let may_be_retry = after != Some(MessageKey::MAX);
@@ -77,24 +145,31 @@ impl Scheduler {
             account.admit_messages(1, u32::from(last_key == MessageKey::MIN))?;
         }
         // 8.
-        let extensions =
-            submit.get_recipient_tag().map(DeliverExtension::Tag).into_iter().collect();
-        let row = OutboxRow { envelope: envelope.clone(), extensions };
-        outbox.save_message(&row, digest)?;
+        let message = OutboxMessage { envelope, tag, body_key: copy.map(|(body, _)| body.key) };
+        outbox.save_message(&message, digest, copy)?;
         outbox.account.transaction.record_rule(Rule::SubmitSaved);
         let Outbox { id, ref flow, .. } = outbox;
-        self.load_flow(id, flow.peer(), TrafficClass::Live, flow.pending_count == 1);
-        let message = UnsentMessage { envelope: row, digest: Some(digest) };
-        self.change_unsent(id, |unsent, in_flight_count| {
-            unsent.record_submit(message, flow.pending_count, in_flight_count)
-        });
-        Ok(AccountResponse::Saved(MessageStatus::Pending))
+        let message = UnsentMessage { envelope: message, digest: Some(digest) };
+        let saved =
+            SavedMessage { id, peer: flow.peer(), pending_count: flow.pending_count, message };
+        Ok((MessageStatus::Pending, Some(saved)))
     }
 }
 
 impl Outbox<'_, '_> {
-    fn save_message(&mut self, envelope: &OutboxRow, digest: [u8; 12]) -> Result {
+    fn save_message(
+        &mut self,
+        envelope: &OutboxMessage,
+        digest: [u8; 12],
+        copy: Option<CopyContent<'_>>,
+    ) -> Result {
         let (id, key) = (self.id, envelope.message.key);
+        let extensions = envelope.tag.map(OutboxExtension::Tag).into_iter().collect();
+        let mut row = OutboxRow { stored_envelope: envelope.envelope.clone(), extensions };
+        if let Some((body, part)) = copy {
+            row.stored_envelope.message.ciphertext = part.clone();
+            row.extensions.0.push(OutboxExtension::SharedBody(body));
+        }
         if self.flow.pending_count == 0 {
             self.adopt_cached_route();
             self.account.transaction.insert_row(&id.queue_key(self.flow.peer()), &id.flow.sender);
@@ -105,7 +180,7 @@ impl Outbox<'_, '_> {
         let AccountTransaction { transaction, header, .. } = self.account;
         let record = KeyRecord { digest, status: MessageStatus::Pending, retain_until: None };
         transaction.insert_row(&id.storage.key_record_key(key), &record);
-        transaction.insert_row(&id.outbox_key(key), envelope);
+        transaction.insert_row(&id.outbox_key(key), &row);
         transaction.write_row(&id.flow_key(), &self.flow);
         transaction.adjust_counters(id.flow.sender, 0, 1)?;
         header.highest_key = header.highest_key.max(key);
@@ -188,7 +263,7 @@ impl AccountTransaction<'_> {
         })
     }
 
-    fn refuse_submit(&mut self, key: MessageKey, refusal: Refusal) -> RequestResult {
+    fn refuse_submit<T>(&mut self, key: MessageKey, refusal: Refusal) -> Result<T, RequestError> {
         let create_retryable_error =
             |code, detail: &str| ApiError::new(code, detail).with_retry_after_ms(1000);
         let (rule, error) = match refusal {
@@ -253,18 +328,13 @@ impl AccountTransaction<'_> {
     }
 }
 
-fn validate_envelope(
-    account: AccountId,
-    device: DeviceId,
-    envelope: &Envelope,
+fn check_sender(
+    (sender, signer): (AccountId, DeviceId),
+    (account, device): (AccountId, DeviceId),
 ) -> Result<(), ApiError> {
-    envelope.validate()?;
-    let flow = envelope.message.flow;
-    if (flow.sender, flow.device) != (account, device) {
-        let detail = format!(
-            "the envelope is from {} of {}; expected {device} of {account}",
-            flow.device, flow.sender
-        );
+    if (sender, signer) != (account, device) {
+        let detail =
+            format!("the envelope is from {signer} of {sender}; expected {device} of {account}");
         return Err(ApiError::new(ErrorCode::Unauthorized, detail));
     }
     Ok(())

@@ -4,16 +4,16 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use vireo_protocol::{
-    DeliverExtension, FlowOperation, FlowRequest, MessageKey, PeerMessage, RelayId,
+    DeliverExtension, Extensions, FlowOperation, FlowRequest, MessageKey, PeerMessage, RelayId,
 };
 use vireo_state::{ReadError, ScanLimit};
 
 use super::invalid_envelopes::FAULTY_SENDER_WINDOW;
-use super::outbox::Outbox;
+use super::outbox::{Outbox, OutboxMessage};
 use super::scheduler::{LoadedFlow, Phase, Scheduler};
 use super::unsent::UnsentMessage;
 use crate::account::AccountTransaction;
-use crate::store::{Destination, OutboxId, OutboxRow, OutgoingFlow};
+use crate::store::{Destination, OutboxId, OutgoingFlow};
 use crate::transaction::Transaction;
 use crate::{LinkState, Output, Result, Rule, TrafficClass};
 
@@ -223,12 +223,12 @@ impl Scheduler {
         let after = in_flight.back().map(|entry| entry.key).unwrap_or_default();
         let unsent_count = pending_count as usize - in_flight.len();
         // A point read costs far less than a scan, and one unsent message is usually the newest.
-        let newest_key = (unsent_count == 1).then(|| id.outbox_key(outbox.flow.last_key));
-        let newest = newest_key.map(|key| outbox.account.transaction.read_row(&key)).transpose()?;
+        let newest_key = (unsent_count == 1).then_some(outbox.flow.last_key);
+        let newest = newest_key.map(|key| outbox.read_message(key)).transpose()?;
         let limit = ScanLimit { row_count: allowed_count.min(TURN_LIMIT.row_count), ..TURN_LIMIT };
         let envelopes = match newest.flatten() {
             Some(envelope) => vec![envelope],
-            None => outbox.read_envelopes(after, MessageKey::MAX, limit)?,
+            None => outbox.read_messages(after, MessageKey::MAX, limit)?,
         };
         let first_key =
             envelopes.first().map(|envelope| envelope.message.key).ok_or_else(|| {
@@ -273,7 +273,9 @@ impl Scheduler {
             outbox.flow.transmitted_through = transmitted_through.max(entry.key);
             let previous_key = loaded.in_flight.back().map(|entry| entry.key);
             loaded.in_flight.push_back(entry);
-            let OutboxRow { envelope, mut extensions } = message.envelope;
+            let OutboxMessage { envelope, tag, body_key } = message.envelope;
+            let mut extensions = Extensions::from_iter(tag.map(DeliverExtension::Tag));
+            extensions.0.extend(body_key.map(|_| DeliverExtension::SharedBody));
             // The recipient's home looks an unknown sender up anyway. A retry has the signatures.
             if loaded.failure_count == 0 && destination.home != transaction.config.relay {
                 extensions.0.push(DeliverExtension::UnsignedRoute);

@@ -2,8 +2,7 @@
 
 use std::collections::VecDeque;
 
-use super::outbox::OutboxEntry;
-use crate::store::OutboxRow;
+use super::outbox::{OutboxEntry, OutboxMessage};
 
 /// A prefix of the flow's unresolved messages that are not in flight.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
@@ -17,7 +16,7 @@ pub(super) struct UnsentMessages {
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub(super) struct UnsentMessage {
-    pub envelope: OutboxRow,
+    pub envelope: OutboxMessage,
     /// That of its key record, unless the message was read from the outbox.
     pub digest: Option<[u8; 12]>,
 }
@@ -38,7 +37,7 @@ impl UnsentMessages {
         self.byte_count
     }
 
-    pub fn iter_envelopes(&self) -> impl ExactSizeIterator<Item = &OutboxRow> {
+    pub fn iter_envelopes(&self) -> impl ExactSizeIterator<Item = &OutboxMessage> {
         self.messages.iter().map(|message| &message.envelope)
     }
 

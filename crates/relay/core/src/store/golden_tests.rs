@@ -129,10 +129,11 @@ fn format_account_rows() -> Vec<String> {
         proof: vec![Digest([0x2b; 32])],
         signature: SIGNATURE,
     };
-    let create_outbox_row = |tag: Option<_>| super::OutboxRow {
-        envelope: envelope.clone(),
-        extensions: tag.map(vireo_protocol::DeliverExtension::Tag).into_iter().collect(),
+    let create_outbox_row = |extension: Option<_>| super::OutboxRow {
+        stored_envelope: envelope.clone(),
+        extensions: extension.into_iter().collect(),
     };
+    let body_reference = super::BodyReference { key: keys[1], byte_count: 8 };
     let destination = Some(Destination { rank: ROUTE.rank(), incarnation: 2, home: RELAY });
     let mut rows = vec![
         format_row("header", storage.header_key(), header),
@@ -196,8 +197,19 @@ fn format_account_rows() -> Vec<String> {
         format_row(
             "tagged outbox",
             outbox.outbox_key(keys[2]),
-            create_outbox_row(Some(vireo_protocol::Tag([7; 16]))),
+            create_outbox_row(Some(super::OutboxExtension::Tag(vireo_protocol::Tag([7; 16])))),
         ),
+        format_row(
+            "outbox with a shared body",
+            outbox.outbox_key(keys[2]),
+            create_outbox_row(Some(super::OutboxExtension::SharedBody(body_reference))),
+        ),
+        format_row(
+            "shared body",
+            storage.shared_body_key(keys[1]),
+            vireo_protocol::SharedBody { head: "head".into(), tail: "tail".into() },
+        ),
+        format_row("copy count", storage.copy_count_key(keys[1]), 300),
         format_row(
             "timeline",
             storage.timeline_key(7),

@@ -6,8 +6,8 @@
 use serde::{Deserialize, Serialize};
 use vireo_protocol::account_rows::*;
 use vireo_protocol::{
-    AccountId, DeviceId, DeviceList, FlowId, MessageKey, PushSubscription, RelayId, Route, Signed,
-    StandbyPolicy, TimelineEntry, Timestamp,
+    AccountId, DeviceId, DeviceList, FlowId, MessageKey, PushSubscription, RelayId, Route,
+    SharedBody, Signed, StandbyPolicy, TimelineEntry, Timestamp,
 };
 use vireo_state::{Key, ReadError, prefixes};
 
@@ -100,6 +100,15 @@ impl StorageId {
 
     pub fn key_record_key(self, key: MessageKey) -> Key<KeyRecord> {
         self.table_prefix(Table::KeyRecords).join(&key.0)
+    }
+
+    pub fn shared_body_key(self, key: MessageKey) -> Key<SharedBody> {
+        self.table_prefix(Table::SharedBodies).join(&key.0)
+    }
+
+    /// The number of outbox rows that refer to the shared body `key`.
+    pub fn copy_count_key(self, key: MessageKey) -> Key<u32> {
+        self.table_prefix(Table::SharedBodies).join(&key.0).join(&[0])
     }
 
     pub fn flow_record_key(self, flow: FlowId) -> Key<FlowRecord> {

@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 use vireo_protocol::{
-    CommittedRoute, DeliverExtension, Envelope, Extensions, RelayId, Release, Route, Signed,
+    CommittedRoute, Envelope, Extensions, MessageKey, RelayId, Release, Route, Signed, Tag,
     Timestamp,
 };
 
@@ -67,19 +67,45 @@ pub(crate) struct DeferredClaim {
     pub due_at: Timestamp,
 }
 
-/// An unresolved message. A move transfers only its envelope.
+/// An unresolved message. A move transfers only its whole envelope.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub(crate) struct OutboxRow {
-    pub envelope: Envelope,
-    /// Those of each `Deliver`.
-    pub extensions: Extensions<DeliverExtension>,
+    /// With a shared body, the ciphertext is only the copy's part.
+    pub stored_envelope: Envelope,
+    pub extensions: Extensions<OutboxExtension>,
 }
 
-impl std::ops::Deref for OutboxRow {
-    type Target = Envelope;
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub(crate) enum OutboxExtension {
+    /// The envelope's tag for the recipient's home.
+    Tag(Tag),
+    SharedBody(BodyReference),
+}
 
-    fn deref(&self) -> &Envelope {
-        &self.envelope
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub(crate) struct BodyReference {
+    pub key: MessageKey,
+    /// The length of its head and tail, so that resolving a copy does not read them.
+    pub byte_count: u32,
+}
+
+impl OutboxRow {
+    pub fn key(&self) -> MessageKey {
+        self.stored_envelope.message.key
+    }
+
+    pub fn get_tag(&self) -> Option<Tag> {
+        self.extensions.iter().find_map(|extension| match *extension {
+            OutboxExtension::Tag(tag) => Some(tag),
+            OutboxExtension::SharedBody(_) => None,
+        })
+    }
+
+    pub fn get_body_reference(&self) -> Option<BodyReference> {
+        self.extensions.iter().find_map(|extension| match *extension {
+            OutboxExtension::SharedBody(body) => Some(body),
+            OutboxExtension::Tag(_) => None,
+        })
     }
 }
 

@@ -284,6 +284,7 @@ impl Link {
             | LinkFrame::FailoverHello { .. }
             | LinkFrame::AlreadyConnected => return Err(PeerViolation::RepeatedHandshake),
             LinkFrame::CompactDeliver(_)
+            | LinkFrame::CompactCopy(_)
             | LinkFrame::CompactDelivered { .. }
             | LinkFrame::CompactReceipt { .. } => {
                 return Err(PeerViolation::FrameOfLaterVersion);

@@ -11,7 +11,7 @@ use vireo_protocol::limits::{MAX_FRAME_BYTES, MAX_PAGE_ENTRIES};
 use vireo_protocol::{
     AccountRequest, AccountResponse, ApiError, ClientFrame, ErrorCode, Login,
     MAX_NOTIFICATION_DELAY, Nonce, ReadTimeline, Receipt, RelayFrame, RelayInfo, Request, Response,
-    Signed, Submit, call, decode,
+    Signed, Submit, SubmitMany, call, decode,
 };
 
 use crate::api::framing::append_frame;
@@ -172,6 +172,10 @@ impl Dispatcher {
                 if let AccountRequest::Submit(submit) = &request {
                     self.session.expect_notification();
                     self.correct_recipient_home(submit);
+                } else if let AccountRequest::SubmitMany(submit) = &request {
+                    rate_limits.check_copies(caller, submit)?;
+                    self.session.expect_notification();
+                    self.correct_recipient_homes(submit);
                 }
                 let reply = Reply::to_request(&self.session, request_id, reserved_bytes);
                 self.service.send_request(caller, request, reply);
@@ -246,6 +250,17 @@ impl Dispatcher {
             && home != assumed_home
         {
             self.session.send_frame(&RelayFrame::RecipientHome { recipient, home });
+        }
+    }
+
+    /// Like [`Self::correct_recipient_home`], for each copy.
+    fn correct_recipient_homes(&self, submit: &SubmitMany) {
+        for copy in submit.copies.iter().filter(|copy| copy.home_prefix.is_some()) {
+            let (recipient, backend) = (copy.recipient, &self.service.backend);
+            let home = backend.get_cached_home(recipient);
+            if let Some(home) = home.filter(|&home| copy.assumes_other_home(home)) {
+                self.session.send_frame(&RelayFrame::RecipientHome { recipient, home });
+            }
         }
     }
 
@@ -347,6 +362,7 @@ fn estimate_response_bytes(request: &Request) -> usize {
     match request {
         Request::Account(AccountRequest::ReadTimeline(_)) => MAX_FRAME_BYTES,
         Request::Account(AccountRequest::GetSettings(_)) => 200 * 1024,
+        Request::Account(AccountRequest::SubmitMany(submit)) => 256 * submit.copies.len(),
         // A full device list has 66 KiB.
         Request::Account(AccountRequest::GetAccount) | Request::SampleRelays => 64 * 1024,
         // Less, so that a sender can query the members of a group concurrently.

@@ -9,7 +9,7 @@ use arc_swap::ArcSwapOption;
 use governor::clock::Clock;
 use governor::{DefaultKeyedRateLimiter, Quota};
 use quick_cache::sync::Cache;
-use vireo_protocol::{AccountId, ApiError, DeviceId, ErrorCode};
+use vireo_protocol::{AccountId, ApiError, DeviceId, ErrorCode, SubmitMany};
 use vireo_transport::get_prefix;
 
 use crate::api::config::RateLimitConfig;
@@ -75,8 +75,17 @@ impl RateLimits {
     }
 
     pub(crate) fn check_request(&self, caller: Caller) -> Result<(), ApiError> {
-        self.devices.check_key(&caller.device, "requests of this device")?;
-        self.accounts.check_key(&caller.account, "requests of this account")
+        self.check_requests(caller, 1)
+    }
+
+    /// Counts each copy of `submit` after the first as a further request.
+    pub(crate) fn check_copies(&self, caller: Caller, submit: &SubmitMany) -> Result<(), ApiError> {
+        self.check_requests(caller, submit.copies.len().saturating_sub(1) as u32)
+    }
+
+    fn check_requests(&self, caller: Caller, count: u32) -> Result<(), ApiError> {
+        self.devices.check_count(&caller.device, count, "requests of this device")?;
+        self.accounts.check_count(&caller.account, count, "requests of this account")
     }
 
     pub(crate) fn check_key_query(&self, caller: Caller) -> Result<(), ApiError> {
@@ -114,6 +123,17 @@ enum Rate {
     PerHour(NonZeroU32),
 }
 
+impl Rate {
+    fn to_quota(self) -> Quota {
+        match self {
+            Self::PerSecond(count) => {
+                Quota::per_second(count).allow_burst(count.saturating_mul(BURST_SECONDS))
+            }
+            Self::PerHour(count) => Quota::per_hour(count),
+        }
+    }
+}
+
 impl<K: Clone + Eq + Hash> Default for Limit<K> {
     fn default() -> Self {
         Self(ArcSwapOption::empty())
@@ -122,24 +142,25 @@ impl<K: Clone + Eq + Hash> Default for Limit<K> {
 
 impl<K: Clone + Eq + Hash> Limit<K> {
     fn set_rate(&self, rate: Option<Rate>) {
-        let create_limiter = |rate| {
-            let quota = match rate {
-                Rate::PerSecond(count) => {
-                    Quota::per_second(count).allow_burst(count.saturating_mul(BURST_SECONDS))
-                }
-                Rate::PerHour(count) => Quota::per_hour(count),
-            };
-            Arc::new((rate, DefaultKeyedRateLimiter::keyed(quota)))
-        };
+        let create_limiter =
+            |rate: Rate| Arc::new((rate, DefaultKeyedRateLimiter::keyed(rate.to_quota())));
         if self.0.load().as_ref().map(|limit| limit.0) != rate {
             self.0.store(rate.map(create_limiter));
         }
     }
 
     fn check_key(&self, key: &K, description: &str) -> Result<(), ApiError> {
+        self.check_count(key, 1, description)
+    }
+
+    /// A `count` above half of the burst counts as that half, so that a retry can pass.
+    fn check_count(&self, key: &K, count: u32, description: &str) -> Result<(), ApiError> {
         let limit = self.0.load();
         let Some((rate, limiter)) = limit.as_deref() else { return Ok(()) };
-        limiter.check_key(key).map_err(|refusal| {
+        let max_count = rate.to_quota().burst_size().get().div_ceil(2);
+        let Some(count) = NonZeroU32::new(count.min(max_count)) else { return Ok(()) };
+        let result = limiter.check_key_n(key, count).expect("the count is within the burst");
+        result.map_err(|refusal| {
             let delay = refusal.wait_time_from(limiter.clock().now());
             let detail = match rate {
                 Rate::PerSecond(count) => format!("the {description} exceed {count} per second"),

@@ -64,7 +64,7 @@ impl Destination {
             // The receiver is gone if the requester has disconnected.
             Self::Channel(sender) => _ = sender.send(result),
             Self::Request { session, request_id, reserved_bytes, received_at } => {
-                if let Ok(AccountResponse::Saved(_)) = result {
+                if let Ok(AccountResponse::Saved(_) | AccountResponse::SavedMany(_)) = result {
                     session.metrics.observe_submit(received_at);
                 }
                 session.send_response(request_id, reserved_bytes, result.map(Response::Account));

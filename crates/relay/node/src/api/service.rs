@@ -176,6 +176,10 @@ impl Service {
             AccountRequest::Submit(submit) => {
                 check_recipient(submit.envelope.message.flow.recipient)
             }
+            AccountRequest::SubmitMany(submit) => {
+                submit.validate()?;
+                submit.copies.iter().try_for_each(|copy| check_recipient(copy.recipient))
+            }
             AccountRequest::SetStandbyPolicy(policy) => policy.check_home_count(),
             AccountRequest::SetStandbyRoutes(routes) => check_standby_route_count(routes),
             _ => Ok(()),

@@ -29,10 +29,10 @@ impl Driver {
     ) -> Result<NodeConnection> {
         let mut socket = connection.socket;
         self.clock_refresh_at = Instant::now() + CLOCK_REFRESH_INTERVAL;
-        self.submits.start_connection(socket.round_trip);
         let info = &connection.hello.info;
-        let has_tags = info.get_protocol_version() >= Some(4);
-        self.tagger.start_connection(has_tags.then_some(info.descriptor.relay));
+        let has_version_4 = info.get_protocol_version() >= Some(4);
+        self.submits.start_connection(socket.round_trip, has_version_4);
+        self.tagger.start_connection(has_version_4.then_some(info.descriptor.relay));
         let connector = self.connector.clone();
         let options = connector.federation.options();
         let mut liveness = Liveness::new(options, connector.is_home_replicated(), Instant::now());

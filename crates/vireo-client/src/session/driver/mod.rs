@@ -11,8 +11,8 @@ use tokio::sync::{broadcast, mpsc};
 use tokio::time::Instant;
 use vireo_protocol::call::UnexpectedResponse;
 use vireo_protocol::{
-    AccountRequest, CommittedRoute, Cursor, Ephemeral, ErrorCode, MessageKey, MessageStatus,
-    NOTIFICATION_REQUEST_ID, RelayFrame, Request, Response, Signed, Timestamp,
+    AccountRequest, AccountResponse, CommittedRoute, Cursor, Ephemeral, ErrorCode, MessageKey,
+    MessageStatus, NOTIFICATION_REQUEST_ID, RelayFrame, Request, Response, Signed, Timestamp,
 };
 
 use self::reconnection::TransferOutcome;
@@ -22,14 +22,15 @@ use super::login::Connector;
 use super::notifications::Notifications;
 use super::relay_clock::RelayClock;
 use super::socket::Socket;
-use super::submit_queue::{Signer, SubmitQueue};
+use super::submit_queue::{Signer, SubmitQueue, Upload};
 use super::subscription::Subscription;
 use super::tag_keys::{TagKeyCache, Tagger};
-use super::{Push, Submission, SubmitCallback};
+use super::{CopySubmission, Push, Submission, SubmitCallback};
 use crate::{Error, Result};
 
 pub(super) enum Command {
     Submit(Vec<(Submission, SubmitCallback)>),
+    SubmitCopies(CopySubmission, Vec<SubmitCallback>),
     /// Sent once; a lost connection is reported as a retryable error.
     Call(Box<Request>, Reply),
     Subscribe(Cursor, mpsc::Sender<Push>),
@@ -87,10 +88,11 @@ impl Driver {
     }
 
     fn handle_command(&mut self, command: Command) {
-        if matches!(command, Command::Submit(_) | Command::RetryNow) {
+        let is_submit = matches!(command, Command::Submit(_) | Command::SubmitCopies(..));
+        if is_submit || matches!(command, Command::RetryNow) {
             self.connector.request_count.fetch_add(1, Ordering::Relaxed);
         }
-        if matches!(command, Command::Submit(_) | Command::Call(..) | Command::RetryNow) {
+        if is_submit || matches!(command, Command::Call(..) | Command::RetryNow) {
             self.connector.retry_requested.notify_waiters();
         }
         match command {
@@ -98,6 +100,9 @@ impl Driver {
                 for (submission, callback) in batch {
                     self.submits.push_submission(submission, callback);
                 }
+            }
+            Command::SubmitCopies(submission, callbacks) => {
+                self.submits.push_copies(submission, callbacks)
             }
             Command::Call(request, reply) => self.calls.push_call(request, reply),
             Command::Subscribe(after, sender) => {
@@ -133,9 +138,20 @@ impl Driver {
                 incarnation: state.login.as_ref().map_or(1, |info| info.route.incarnation),
                 now: relay_time,
             };
-            self.submits.poll_transmit(now, &signer, |mut submit| {
-                self.tagger.add_tags(&mut submit, now);
-                socket.enqueue_request(Request::Account(AccountRequest::Submit(submit)))
+            self.submits.poll_transmit(now, &signer, |upload| {
+                socket.enqueue_request(Request::Account(match upload {
+                    Upload::One(mut submit) => {
+                        self.tagger.add_tags(&mut submit, now);
+                        AccountRequest::Submit(submit)
+                    }
+                    Upload::Many(mut request, mut submits) => {
+                        submits
+                            .iter_mut()
+                            .for_each(|submit| self.tagger.add_recipient_tag(submit, now));
+                        request.copy_unsigned_fields(&submits);
+                        AccountRequest::SubmitMany(request)
+                    }
+                }))
             });
         }
         let mut send_notifications = |socket: &mut Socket, has_other_frames| {
@@ -228,15 +244,22 @@ impl Driver {
         }
         if self.submits.is_unanswered(id) {
             self.transfers = TransferOutcome::Completed;
-            let status = result.and_then(|response| Ok(response.into_saved()?));
             let relay_time = self.connector.state.borrow().get_relay_time().unwrap_or_default();
-            self.submits.handle_response(
-                id,
-                status,
-                now,
-                relay_time,
-                self.connector.federation.options(),
-            );
+            let (count, options) =
+                (self.submits.count_submits(id), self.connector.federation.options());
+            match result {
+                Ok(Response::Account(AccountResponse::SavedMany(results)))
+                    if results.len() == count =>
+                {
+                    let results = results.into_iter().map(|result| Ok(result?));
+                    self.submits.handle_response(id, results, now, relay_time, options)
+                }
+                result => {
+                    let status = result.and_then(|response| Ok(response.into_saved()?));
+                    let results = std::iter::repeat_n(status, count);
+                    self.submits.handle_response(id, results, now, relay_time, options)
+                }
+            }
         } else if let Some(reply) = self.calls.take_reply(id) {
             let _ = reply.send(result);
         } else if id == NOTIFICATION_REQUEST_ID {

@@ -8,7 +8,7 @@ use utoipa::{IntoParams, ToSchema};
 use utoipa_axum::routes;
 use vireo_protocol::limits::MAX_PAGE_ENTRIES;
 use vireo_protocol::{
-    AccountRequest, ApiError, Cursor, MessageKey, MessageStatus, ReadTimeline, Submit,
+    AccountRequest, ApiError, Cursor, MessageKey, MessageStatus, ReadTimeline, Submit, SubmitMany,
     TimelinePage, call,
 };
 
@@ -22,6 +22,7 @@ use crate::api::session::Session;
 pub(super) fn build_routes() -> Routes {
     Routes::new()
         .routes(routes!(submit_message))
+        .routes(routes!(submit_copies))
         .routes(routes!(get_message_status))
         .routes(routes!(read_timeline))
         .routes(routes!(acknowledge_entries))
@@ -48,6 +49,49 @@ async fn submit_message(
     let status = service.call_partition(caller, call::submit_message(submit)).await?;
     service.metrics().observe_submit(received_at);
     Ok(Json(SavedMessage { key, status }))
+}
+
+/// The results of a submit with many copies.
+#[derive(Serialize, ToSchema)]
+struct CopyResults {
+    /// One for each copy, in order.
+    results: Vec<CopyResult>,
+}
+
+/// What the submit of one copy would have returned: either `status` or `error`.
+#[derive(Serialize, ToSchema)]
+struct CopyResult {
+    key: MessageKey,
+    /// The status of the saved copy.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    status: Option<MessageStatus>,
+    /// Why this attempt has not saved the copy.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    error: Option<ApiError>,
+}
+
+/// Saves a copy of one message for each of up to 1,024 recipients.
+///
+/// It has the effect of `POST /v1/messages` for each copy, in order, and can be repeated likewise.
+#[utoipa::path(post, path = "/v1/copies", request_body = SubmitMany,
+    responses((status = OK, body = CopyResults)))]
+async fn submit_copies(
+    service: ServiceState,
+    caller: Caller,
+    JsonBody(submit): JsonBody<SubmitMany>,
+) -> Result<Json<CopyResults>, Problem> {
+    service.rate_limits.check_copies(caller, &submit)?;
+    let (first_key, received_at) = (submit.first_key, Instant::now());
+    let results = service.call_partition(caller, call::submit_copies(submit)).await?;
+    service.metrics().observe_submit(received_at);
+    let describe_result = |(index, result): (usize, Result<_, _>)| CopyResult {
+        key: first_key.add_offset(index),
+        status: result.as_ref().ok().copied(),
+        error: result.err(),
+    };
+    Ok(Json(CopyResults {
+        results: results.into_iter().enumerate().map(describe_result).collect(),
+    }))
 }
 
 /// Gets the status of a message that the account has submitted.
