@@ -20,6 +20,8 @@ use crate::{CommitError, Database, Reader, Writer};
 
 /// A group ends with the commit that reaches this length.
 const MAX_GROUP_BYTES: usize = 2 << 20;
+/// The usual batch of [`Writer::prefix_groups`] is shorter.
+const PREFIX_BYTES: usize = 256;
 /// Writers report congestion while their unconfirmed commits exceed this size.
 const MAX_PENDING_BYTES: usize = 8 << 20;
 /// Charged against `MAX_PENDING_BYTES` for each commit, so that barriers are bounded too.
@@ -59,12 +61,15 @@ pub(crate) struct Queue {
     group_prefix: Mutex<Option<GroupPrefix>>,
 }
 
-/// Takes whether a group has writes, and returns the commit that precedes them.
-type GroupPrefix = Box<dyn FnMut(bool) -> Option<Commit> + Send>;
+/// Takes a group's payload. It may append a batch, and then returns its commit.
+type GroupPrefix = Box<dyn FnMut(&mut Vec<u8>) -> Option<Commit> + Send>;
 
 #[derive(Default)]
 struct QueueState {
-    commits: VecDeque<Commit>,
+    /// Only the last one takes more commits.
+    groups: VecDeque<QueuedGroup>,
+    /// The length of the last taken group, which the next is likely to have too.
+    last_group_bytes: usize,
     schedule: Schedule,
     taken_group_count: usize,
     /// The number, from 1, of the first group that can contain the last immediate commit.
@@ -72,8 +77,15 @@ struct QueueState {
     close_error: Option<CommitError>,
 }
 
+/// The writers append to `payload`, which the log, the mirrors and Raft then share without a copy.
+struct QueuedGroup {
+    payload: Vec<u8>,
+    commits: Vec<Commit>,
+}
+
 pub(crate) struct Commit {
-    pub batch: Vec<u8>,
+    /// The length of its batch.
+    pub byte_count: usize,
     /// `None` for a barrier, and once the commit is in a group.
     pub stored: Option<StoredCommit>,
     pub callback: Box<dyn FnOnce(Result<(), CommitError>) + Send>,
@@ -118,26 +130,22 @@ impl CommitQueue {
                 None => self.0.state_changed.wait(&mut state),
             }
         }
-        let mut commits = Vec::with_capacity(state.commits.len() + 1);
-        let mut byte_count = 0;
-        while byte_count < MAX_GROUP_BYTES
-            && let Some(commit) = state.commits.pop_front()
-        {
-            byte_count += commit.batch.len();
-            commits.push(commit);
-        }
+        let QueuedGroup { mut payload, mut commits } =
+            state.groups.pop_front().expect("only a queued commit has a deadline");
         state.taken_group_count += 1;
-        let has_more_commits = !state.commits.is_empty();
-        state.schedule.start_group(Instant::now(), byte_count, has_more_commits);
+        state.last_group_bytes = payload.len();
+        let has_more_commits = !state.groups.is_empty();
+        state.schedule.start_group(Instant::now(), payload.len(), has_more_commits);
         drop(state);
-        let prefix = self.0.group_prefix.lock().as_mut().and_then(|prefix| prefix(byte_count > 0));
+        let prefix = self.0.group_prefix.lock().as_mut().and_then(|prefix| prefix(&mut payload));
         if let Some(commit) = prefix {
             self.0.pending_bytes.fetch_add(commit.get_size(), Ordering::Relaxed);
-            byte_count += commit.batch.len();
             commits.insert(0, commit);
         }
-        let mut payload = Vec::with_capacity(byte_count);
-        commits.iter().for_each(|commit| payload.extend_from_slice(&commit.batch));
+        // The caches of the mirrors and of Raft count only the length.
+        if payload.capacity() > 3 * payload.len() {
+            payload.shrink_to_fit();
+        }
         let payload = Bytes::from(payload);
         if !payload.is_empty() {
             let stored_commits = commits.iter_mut().filter_map(|commit| commit.stored.take());
@@ -150,7 +158,7 @@ impl CommitQueue {
     pub fn close(&self, error: CommitError) {
         let mut state = self.0.state.lock();
         let error = state.close_error.get_or_insert(error).clone();
-        let commits = std::mem::take(&mut state.commits);
+        let commits = std::mem::take(&mut state.groups).into_iter().flat_map(|group| group.commits);
         drop(state);
         // Its writer refers to this queue.
         *self.0.group_prefix.lock() = None;
@@ -165,7 +173,7 @@ impl CommitQueue {
         }
     }
 
-    pub(crate) fn push_commit(&self, commit: Commit, urgency: Urgency) {
+    pub(crate) fn push_commit(&self, commit: Commit, batch: &[u8], urgency: Urgency) {
         if self.0.pending_writes.get_detached_rows().is_some() {
             self.close(CommitError::NotLeader);
         }
@@ -183,8 +191,8 @@ impl CommitQueue {
                 state.schedule.record_overlap();
             }
         }
-        let is_due_earlier = state.schedule.add_commit(Instant::now(), urgency, commit.batch.len());
-        state.commits.push_back(commit);
+        let is_due_earlier = state.schedule.add_commit(Instant::now(), urgency, batch.len());
+        state.add_commit(commit, batch);
         drop(state);
         if is_due_earlier {
             self.0.state_changed.notify_one();
@@ -212,9 +220,22 @@ impl CommitQueue {
     }
 }
 
+impl QueueState {
+    fn add_commit(&mut self, commit: Commit, batch: &[u8]) {
+        if self.groups.back().is_none_or(|group| group.payload.len() >= MAX_GROUP_BYTES) {
+            let expected_bytes = self.last_group_bytes.min(MAX_GROUP_BYTES).max(batch.len());
+            let payload = Vec::with_capacity(expected_bytes * 3 / 2 + PREFIX_BYTES);
+            self.groups.push_back(QueuedGroup { payload, commits: Vec::new() });
+        }
+        let group = self.groups.back_mut().expect("a group was added above");
+        group.payload.extend_from_slice(batch);
+        group.commits.push(commit);
+    }
+}
+
 impl Commit {
     fn get_size(&self) -> usize {
-        self.batch.len() + COMMIT_OVERHEAD_BYTES
+        self.byte_count + COMMIT_OVERHEAD_BYTES
     }
 }
 

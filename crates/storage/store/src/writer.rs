@@ -7,7 +7,7 @@ use bytes::Bytes;
 use tokio::sync::oneshot;
 use vireo_state::{Keyspace, ReadError, ScanLimit, State};
 
-use crate::batch::{Operation, OperationKind, UncommittedWrites};
+use crate::batch::{MAX_RETAINED_BYTES, Operation, OperationKind, UncommittedWrites};
 use crate::commit::Commit;
 use crate::database::{Scan, StoredCommit};
 use crate::memtable::{AppliedCommit, MAX_LOCKED_WRITES, Memtable, WriteId};
@@ -19,6 +19,8 @@ use crate::{CommitError, CommitQueue, Reader, Ticket, Urgency};
 pub struct Writer {
     queue: CommitQueue,
     uncommitted: UncommittedWrites,
+    /// Empty, and kept for its capacity. Encoding into the group would hold the queue's lock.
+    batch_buffer: Vec<u8>,
     /// The number of commits so far, which is also the number of the last one.
     commit_count: u64,
     /// The number of commits that have been reported as successful.
@@ -33,6 +35,7 @@ impl Writer {
         Self {
             queue,
             uncommitted: UncommittedWrites::default(),
+            batch_buffer: Vec::new(),
             commit_count: 0,
             resolved_count: Arc::default(),
             applied_commit: Arc::default(),
@@ -59,12 +62,16 @@ impl Writer {
         urgency: Urgency,
         callback: impl FnOnce(Result<(), CommitError>) + Send + 'static,
     ) {
-        let commit = self.take_commit(callback);
-        self.queue.push_commit(commit, urgency);
+        let mut batch = std::mem::take(&mut self.batch_buffer);
+        let commit = self.take_commit(&mut batch, callback);
+        self.queue.push_commit(commit, &batch, urgency);
+        batch.clear();
+        batch.shrink_to(MAX_RETAINED_BYTES);
+        self.batch_buffer = batch;
     }
 
-    /// Makes this writer's writes the first commit of each later group, so that they are atomic
-    /// with the group and reported before it. Replaces the queue's previous such writer.
+    /// Adds this writer's writes to each later group, so that they are atomic with the group and
+    /// reported before its other commits. Replaces the queue's previous such writer.
     ///
     /// `write_rows` runs on a storage thread. It takes whether the group has other writes, and
     /// returns the callback for the success of its own, if it has any.
@@ -72,15 +79,17 @@ impl Writer {
         mut self,
         mut write_rows: impl FnMut(&mut Self, bool) -> Callback + Send + 'static,
     ) {
-        self.queue.clone().set_group_prefix(Box::new(move |has_other_writes| {
-            let callback = write_rows(&mut self, has_other_writes);
+        self.queue.clone().set_group_prefix(Box::new(move |payload| {
+            let callback = write_rows(&mut self, !payload.is_empty());
             (self.uncommitted_bytes() > 0)
-                .then(|| self.take_commit(|result| result.map_or((), |()| callback())))
+                .then(|| self.take_commit(payload, |result| result.map_or((), |()| callback())))
         }));
     }
 
+    /// Appends the commit's batch to `output`.
     fn take_commit(
         &mut self,
+        output: &mut Vec<u8>,
         callback: impl FnOnce(Result<(), CommitError>) + Send + 'static,
     ) -> Commit {
         self.store_writes();
@@ -92,13 +101,15 @@ impl Writer {
             }
             callback(result);
         });
-        let batch = self.uncommitted.take_batch();
-        let stored = (!batch.is_empty()).then(|| StoredCommit {
+        let start = output.len();
+        self.uncommitted.take_batch(output);
+        let byte_count = output.len() - start;
+        let stored = (byte_count > 0).then(|| StoredCommit {
             writer: self.applied_commit.clone(),
             number,
             byte_count: std::mem::take(&mut self.unreported_bytes),
         });
-        Commit { batch, stored, callback }
+        Commit { byte_count, stored, callback }
     }
 
     /// Returns whether the log is behind. The caller should take no new input until one of this

@@ -11,7 +11,7 @@ mod uncommitted;
 
 use compact::append_compact;
 pub(crate) use compact::{append_expanded, expand_batch};
-pub(crate) use uncommitted::UncommittedWrites;
+pub(crate) use uncommitted::{MAX_RETAINED_BYTES, UncommittedWrites};
 use vireo_state::Keyspace;
 
 /// An operation of one byte that changes no row, and that no release with an earlier format can decode.

@@ -12,7 +12,7 @@ use vireo_state::key_layout::is_flow_key;
 use super::{Operation, OperationKind, append_compact};
 
 /// The capacity that is kept after a commit for the encoded writes.
-const MAX_RETAINED_BYTES: usize = 256 << 10;
+pub(crate) const MAX_RETAINED_BYTES: usize = 256 << 10;
 /// Likewise for their list.
 const MAX_RETAINED_WRITES: usize = 2048;
 
@@ -97,9 +97,9 @@ impl UncommittedWrites {
         self.encoded.len()
     }
 
-    /// Returns the compact encoding, and removes the writes, which must all be stored.
-    pub fn take_batch(&mut self) -> Vec<u8> {
-        let mut batch = Vec::with_capacity(self.encoded.len());
+    /// Appends the compact encoding to `batch`, and removes the writes, which must all be stored.
+    pub fn take_batch(&mut self, batch: &mut Vec<u8>) {
+        batch.reserve(self.encoded.len());
         let mut operations = Vec::new();
         for input_writes in self.writes.chunk_by(|_, next| !next.starts_input) {
             operations.clear();
@@ -111,14 +111,13 @@ impl UncommittedWrites {
                     && is_flow_key(operation.key);
                 (!is_omitted).then_some(operation)
             }));
-            append_compact(&mut batch, &operations);
+            append_compact(batch, &operations);
         }
         self.encoded.clear();
         self.encoded.shrink_to(MAX_RETAINED_BYTES);
         self.writes.clear();
         self.writes.shrink_to(MAX_RETAINED_WRITES);
         (self.savepoint_count, self.stored_count) = (0, 0);
-        batch
     }
 
     pub fn set_savepoint(&mut self) {
