@@ -9,7 +9,7 @@ use openraft::ReadPolicy;
 use openraft::impls::ProgressResponder;
 use tokio::sync::mpsc;
 use tokio::task::spawn_blocking;
-use vireo_storage::{CommitError, CommitQueue};
+use vireo_storage::{CommitError, CommitQueue, MIN_OVERLAPPED_BYTES};
 
 use crate::ReplicationError;
 use crate::running::RunningNode;
@@ -30,7 +30,7 @@ pub(crate) async fn commit_groups(
         loop {
             let permit = permits.acquire().await;
             let Some((payload, group)) = take_group(queue.clone()).await? else { return Ok(()) };
-            let is_small = payload.len() < MIN_OVERLAPPED_GROUP_BYTES;
+            let is_small = payload.len() < MIN_OVERLAPPED_BYTES;
             let confirmation = match payload.is_empty() {
                 true => confirm_leadership(running, vote).map(|()| true).boxed(),
                 false => append_payload(running, vote, payload).await?,
@@ -115,9 +115,9 @@ impl Drop for GroupGuard {
     }
 }
 
-/// With one, throughput would be limited to one group, about 2 MiB, per round trip.
-const MAX_UNCONFIRMED_GROUP_COUNT: usize = 4;
-const MIN_OVERLAPPED_GROUP_BYTES: usize = 1 << 20;
+/// With one, a commit would wait for the previous group's round trip and sync before its own. Groups
+/// are 4 ms apart, so this many cover 32 ms.
+const MAX_UNCONFIRMED_GROUP_COUNT: usize = 8;
 pub(crate) const RETRY_DELAY: Duration = Duration::from_millis(5);
 
 #[cfg(test)]

@@ -2,14 +2,14 @@
 
 use std::ops::Range;
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
 use bytes::Bytes;
 
 use crate::log::RecordWrite;
 use crate::{
-    CommitQueue, Database, Group, Log, MAX_OVERLAPPED_WRITES, MIN_OVERLAPPED_BYTES,
-    OverlappedWrites, StoreError, remove_durably,
+    CommitQueue, Database, Group, Log, MIN_OVERLAPPED_BYTES, OverlappedWrites, StoreError,
+    remove_durably,
 };
 
 pub(crate) const LOG_DIRECTORY_NAME: &str = "log";
@@ -87,7 +87,8 @@ impl CommitLog {
     ) -> Result<(), StoreError> {
         let (writes, mut started_at) = (OverlappedWrites::default(), Instant::now());
         let mut write_next_group = || {
-            wait_for_turn(&writes, queue, started_at)?;
+            writes
+                .wait_for_turn(started_at, || queue.get_queued_bytes() >= MIN_OVERLAPPED_BYTES)?;
             let Some((entry, parts)) = queue.take_group().and_then(&mut start_group) else {
                 return Ok(false);
             };
@@ -171,27 +172,4 @@ enum RecordProgress {
     Durable,
     /// With the write that remains, unless the group is a barrier.
     InFlight(Option<RecordWrite>),
-}
-
-/// Blocks until the next group may start. The previous one has started at `started_at`.
-fn wait_for_turn(
-    writes: &OverlappedWrites,
-    queue: &CommitQueue,
-    started_at: Instant,
-) -> Result<(), StoreError> {
-    while let unfinished_count @ 1.. = writes.count_unfinished()? {
-        // Writes that start together would also finish together, and leave a gap.
-        let interval = writes.get_slow_latency().unwrap_or_default() / MAX_OVERLAPPED_WRITES as u32;
-        let delay = interval.saturating_sub(started_at.elapsed());
-        if unfinished_count >= MAX_OVERLAPPED_WRITES {
-            writes.wait_for_any(Duration::MAX);
-        } else if !delay.is_zero() {
-            writes.wait_for_any(delay);
-        } else if queue.get_queued_bytes() < MIN_OVERLAPPED_BYTES {
-            writes.wait_for_any((interval / 2).max(Duration::from_millis(1)));
-        } else {
-            break;
-        }
-    }
-    Ok(())
 }

@@ -42,7 +42,9 @@ pub use files::{
     remove_durably, write_checked_file,
 };
 pub use free_space::{SweepThreshold, compute_reserved_bytes};
-pub use log::{Log, LogReader, RecordLocation, SurplusSegments, enable_direct_io, sync_and_evict};
+pub use log::{
+    Log, LogReader, RecordLocation, RecordWrite, SurplusSegments, enable_direct_io, sync_and_evict,
+};
 pub use overlapped_writes::{MAX_OVERLAPPED_WRITES, MIN_OVERLAPPED_BYTES, OverlappedWrites};
 pub use pacing::Pacer;
 pub use restart_record::{

@@ -133,8 +133,33 @@ impl OverlappedWrites {
         self.wait_for_count(self.get_started_count())
     }
 
+    /// Blocks until a further write may start, given that the previous one has started at
+    /// `started_at`. It overlaps others only if `is_worth_a_sync` holds for what is waiting.
+    pub fn wait_for_turn(
+        &self,
+        started_at: Instant,
+        is_worth_a_sync: impl Fn() -> bool,
+    ) -> Result<(), StoreError> {
+        while let unfinished_count @ 1.. = self.count_unfinished()? {
+            // Writes that start together would also finish together, and leave a gap.
+            let interval =
+                self.get_slow_latency().unwrap_or_default() / MAX_OVERLAPPED_WRITES as u32;
+            let delay = interval.saturating_sub(started_at.elapsed());
+            if unfinished_count >= MAX_OVERLAPPED_WRITES {
+                self.wait_for_any(Duration::MAX);
+            } else if !delay.is_zero() {
+                self.wait_for_any(delay);
+            } else if !is_worth_a_sync() {
+                self.wait_for_any((interval / 2).max(Duration::from_millis(1)));
+            } else {
+                break;
+            }
+        }
+        Ok(())
+    }
+
     /// Blocks until a write finishes or `timeout` has passed, unless none is in flight.
-    pub(crate) fn wait_for_any(&self, timeout: Duration) {
+    fn wait_for_any(&self, timeout: Duration) {
         let mut progress = self.0.progress.lock();
         if progress.finished_count < progress.started_count {
             self.0.finished.wait_for(&mut progress, timeout);

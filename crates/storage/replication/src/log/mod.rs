@@ -91,6 +91,8 @@ impl RaftLog {
             state: state.into(),
             state_path,
             progress_record: progress_record.clone(),
+            directory: directory.clone(),
+            writes: Default::default(),
         };
         let (commands, receiver) = mpsc::channel(MAX_MERGED_COMMANDS);
         tokio::task::spawn_blocking(move || writer.run_commands(receiver));

@@ -110,8 +110,9 @@ fn appends_wait_for_a_slow_purge_only_if_it_empties_the_log() {
     let log = Log::open(&path.join(LOG_DIRECTORY_NAME), SEGMENT_BYTES, 1, |_, _| Ok(())).unwrap();
     let (index, state_path) = (Arc::default(), path.join(STATE_FILE_NAME));
     let progress_record = Arc::new(ProgressRecord::open(&state));
-    let writer =
-        LogWriter { log: log.into(), index, state: state.into(), state_path, progress_record };
+    let (log, state, directory, writes) =
+        (log.into(), state.into(), path.into(), Default::default());
+    let writer = LogWriter { log, index, state, state_path, progress_record, directory, writes };
     let runtime = tokio::runtime::Builder::new_current_thread().enable_time().build().unwrap();
     let create_log_id = |index| LogId::new(Vote::new(1, 1).leader_id, index);
     std::thread::scope(|scope| {

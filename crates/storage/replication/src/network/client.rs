@@ -18,7 +18,7 @@ use vireo_reliability::{PendingRequests, StallTimer};
 use vireo_transport::{Arrival, ClientStream, DialPolicy, Dialer, FrameCodec, Identity, PublicKey};
 
 use super::message::{LeaderRequest, Report, Request, Response};
-use super::{MAX_FRAME_BYTES, PROTOCOL};
+use super::{MAX_FRAME_BYTES, MAX_UNANSWERED_COUNT, PROTOCOL};
 use crate::election::Impairment;
 use crate::startup::Progress;
 use crate::types::{GroupId, LogId};
@@ -273,8 +273,5 @@ impl Response {
     }
 }
 
-/// Overlaps transfer with the follower's fsync. A full window makes later requests larger, so a slow
-/// follower syncs less often.
-const MAX_UNANSWERED_COUNT: usize = 4;
 /// Far above the members of a group. Forgetting an address costs it one failed attempt.
 const MAX_DIAL_TIMER_COUNT: usize = 1024;

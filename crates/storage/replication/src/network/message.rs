@@ -44,14 +44,17 @@ pub(crate) enum LeaderRequest {
 }
 
 #[derive(Serialize, Deserialize)]
+pub(crate) struct Append {
+    pub request: AppendEntriesRequest<Types>,
+    /// The first index that the leader's log retains.
+    pub first_index: u64,
+    /// A leader without a quorum still sends to the nodes that it reaches.
+    pub has_quorum: bool,
+}
+
+#[derive(Serialize, Deserialize)]
 pub(crate) enum RaftRequest {
-    Append {
-        request: AppendEntriesRequest<Types>,
-        /// The first index that the leader's log retains.
-        first_index: u64,
-        /// A leader without a quorum still sends to the nodes that it reaches.
-        has_quorum: bool,
-    },
+    Append(Append),
     PreVote(VoteRequest<Types>),
     Vote(VoteRequest<Types>),
     TransferLeader(TransferLeaderRequest<Types>),

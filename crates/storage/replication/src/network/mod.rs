@@ -19,3 +19,5 @@ pub(crate) use snapshot::ReceivedSnapshot;
 pub(crate) const PROTOCOL: &[u8] = b"vireo-raft/5";
 /// Bounds one group commit, which is normally under 4 MiB. Only holders of the group's key connect.
 const MAX_FRAME_BYTES: usize = 1 << 30;
+/// The requests in flight on a connection. A full window makes later ones larger.
+const MAX_UNANSWERED_COUNT: usize = 8;

@@ -21,7 +21,7 @@ use tokio::task::spawn_blocking;
 use vireo_storage::Database;
 
 use super::client::{Client, Connector, TimedRequest};
-use super::message::{RaftRequest, Request, Response};
+use super::message::{Append, RaftRequest, Request, Response};
 use crate::Status;
 use crate::log::RaftLog;
 use crate::retention::SnapshotActivity;
@@ -78,11 +78,11 @@ impl RaftClientFactory {
         let byte_count = lengths.sum();
         self.build_request(
             node_id,
-            RaftRequest::Append {
+            RaftRequest::Append(Append {
                 request,
                 first_index: self.log.get_first_index(),
                 has_quorum: self.status.borrow().leader.is_some(),
-            },
+            }),
             byte_count,
         )
     }

@@ -6,22 +6,25 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
-use futures_util::{SinkExt, TryStreamExt};
+use futures_util::stream::FuturesOrdered;
+use futures_util::{SinkExt, StreamExt, TryStreamExt};
 use openraft::LogIdOptionExt;
+use openraft::async_runtime::WatchReceiver;
 use tokio::task::JoinSet;
 use tokio::time::Instant;
 use tokio_util::codec::Framed;
 use vireo_reliability::ProgressReporter;
 use vireo_transport::{Arrival, FrameCodec, Listener, ServerStream};
 
-use super::message::{RaftRequest, Request, Response};
-use super::{MAX_FRAME_BYTES, ReceivedSnapshot};
+use super::message::{Append, RaftRequest, Request, Response};
+use super::{MAX_FRAME_BYTES, MAX_UNANSWERED_COUNT, ReceivedSnapshot};
 use crate::election::Impairment;
 use crate::membership::handle_leader_request;
 use crate::node::Node;
 use crate::running::RunningNode;
 use crate::startup::{Progress, measure_time_without_start};
 use crate::state_machine::{Snapshot, SnapshotData};
+use crate::types::Metrics;
 
 pub(crate) async fn serve_connections(node: &Arc<Node>, mut listener: Listener) -> Infallible {
     let (mut connections, mut next_warning_time) = (JoinSet::new(), Instant::now());
@@ -52,14 +55,41 @@ pub(crate) async fn serve_connections(node: &Arc<Node>, mut listener: Listener) 
 async fn serve_connection(node: Arc<Node>, stream: ServerStream) -> io::Result<()> {
     let mut connection = Framed::new(stream, FrameCodec::new(MAX_FRAME_BYTES));
     let report_delay = node.connector.timeout / 8;
-    let mut handler = Handler { node, address: String::new(), snapshot: None };
-    while let Some(request) = read_request(&mut connection, report_delay).await? {
-        if let Some(result) = handler.handle_request(request).await.transpose() {
-            let response = result.unwrap_or_else(|error| Response::Refused(error.to_string()));
-            connection.send(response).await?;
+    let mut handler = Handler { node: node.clone(), address: String::new(), snapshot: None };
+    // They reach openraft in order, and share or overlap their syncs.
+    let mut appends = FuturesOrdered::new();
+    loop {
+        let request = tokio::select! {
+            biased;
+            Some(result) = appends.next() => {
+                connection.send(create_response(result)).await?;
+                continue;
+            }
+            request = read_request(&mut connection, report_delay),
+                if appends.len() < MAX_UNANSWERED_COUNT => request?,
+        };
+        match (request, node.running.get()) {
+            (None, _) => return Ok(()),
+            (Some(Request::Raft(target, RaftRequest::Append(append))), Some(running))
+                if target == running.key
+                    && has_apply_capacity(running, &running.raft.metrics().borrow_watched()) =>
+            {
+                appends.push_back(append_entries(running, append));
+            }
+            (Some(request), _) => {
+                while let Some(result) = appends.next().await {
+                    connection.send(create_response(result)).await?;
+                }
+                if let Some(result) = handler.handle_request(request).await.transpose() {
+                    connection.send(create_response(result)).await?;
+                }
+            }
         }
     }
-    Ok(())
+}
+
+fn create_response(result: Result<Response, Refusal>) -> Response {
+    result.unwrap_or_else(|error| Response::Refused(error.to_string()))
 }
 
 /// Reports the progress of a request that takes longer than `report_delay` to arrive.
@@ -134,18 +164,11 @@ impl Handler {
     ) -> Result<Response, Refusal> {
         let raft = &running.raft;
         Ok(match request {
-            RaftRequest::Append { request, first_index, has_quorum } => {
-                running.leader_first_index.store(first_index, Relaxed);
-                if !request.entries.is_empty() {
-                    wait_for_apply_capacity(running).await?;
+            RaftRequest::Append(append) => {
+                if !append.request.entries.is_empty() {
+                    running.wait_until(|metrics| has_apply_capacity(running, metrics)).await?;
                 }
-                let result = raft.append_entries(request).await?;
-                if result.is_ok() {
-                    *running.quorum_confirmed_at.lock() =
-                        has_quorum.then(tokio::time::Instant::now);
-                    *running.last_append_time.lock() = Instant::now();
-                }
-                Response::Append(result.map_err(Into::into))
+                append_entries(running, append).await?
             }
             RaftRequest::PreVote(request) | RaftRequest::Vote(request)
                 if !running.recovery_bound.lock().allows_candidate(request.last_log_id) =>
@@ -180,13 +203,21 @@ impl Handler {
     }
 }
 
+async fn append_entries(running: &RunningNode, append: Append) -> Result<Response, Refusal> {
+    let Append { request, first_index, has_quorum } = append;
+    running.leader_first_index.store(first_index, Relaxed);
+    let result = running.raft.append_entries(request).await?;
+    if result.is_ok() {
+        *running.quorum_confirmed_at.lock() = has_quorum.then(Instant::now);
+        *running.last_append_time.lock() = Instant::now();
+    }
+    Ok(Response::Append(result.map_err(Into::into)))
+}
+
 /// Bounds the committed entries that are not applied, which openraft reads into memory at once.
-async fn wait_for_apply_capacity(running: &RunningNode) -> Result<(), Refusal> {
-    let has_capacity = |metrics: &crate::types::Metrics| {
-        let indexes = metrics.last_applied.next_index()..metrics.local_committed.next_index();
-        running.log.count_bytes(indexes) <= MAX_UNAPPLIED_BYTES
-    };
-    Ok(running.wait_until(has_capacity).await?)
+fn has_apply_capacity(running: &RunningNode, metrics: &Metrics) -> bool {
+    let indexes = metrics.last_applied.next_index()..metrics.local_committed.next_index();
+    running.log.count_bytes(indexes) <= MAX_UNAPPLIED_BYTES
 }
 
 /// A leader uses at most three connections to a node, and each other member one or two.

@@ -20,9 +20,8 @@ pub use reader::LogReader;
 use reader::create_missing_record_error;
 use record::BLOCK_BYTES;
 pub(crate) use record::get_encoded_length;
-pub(crate) use segment::RecordWrite;
 use segment::SegmentFile;
-pub use segment::{enable_direct_io, sync_and_evict};
+pub use segment::{RecordWrite, enable_direct_io, sync_and_evict};
 
 use crate::files::{create_directory, list_numbered_entries};
 use crate::{StoreError, compute_reserved_bytes, get_available_bytes};
@@ -182,8 +181,8 @@ impl Log {
     }
 
     /// Returns the write of the next record, of whose predecessors the last `lag` may be in flight.
-    /// Returns `None` if the record starts a segment, which needs [`Self::append_parts`].
-    pub(crate) fn reserve_record(
+    /// Returns `None` if the record starts a segment, which needs [`Self::append`].
+    pub fn reserve_record(
         &mut self,
         lag: usize,
         parts: [&[u8]; 2],
@@ -223,6 +222,11 @@ impl Log {
     /// Returns whether a segment is too old for reuse, and awaits the purge that removes it.
     pub fn has_expired_segment(&self) -> bool {
         self.segments.len() > 1 && self.segments[0] < self.first_reusable_index
+    }
+
+    /// Returns the location of the record that [`Self::reserve_record`] reserves next.
+    pub fn next_location(&self) -> RecordLocation {
+        self.next_location
     }
 
     /// Returns the index that the next record gets.

@@ -29,7 +29,7 @@ pub(super) struct SegmentFile {
 }
 
 /// The write of one record, which may run beside those of others.
-pub(crate) struct RecordWrite {
+pub struct RecordWrite {
     path: PathBuf,
     offset: u64,
     buffer: AlignedBuffer,
