@@ -48,3 +48,8 @@ The killed relay (11,000 messages/s each way) appended nothing for 3 s, and had 
 
 It held 512 cores for 35 minutes, of which 4 were the load. Generating the schedule took 4 minutes, and registration 15 (33,000/s, at 110 µs of the directory's leader each).
 `vireo_delivery_duration_seconds` was useless, because the driver signs its messages early. No metric divides a message's latency into phases.
+
+# After the write-back store, the tags and the congestion rules
+
+**Question.** On one machine, the collapse scripts pass and a relay needs half the CPU. Do 400 relays on separate machines now carry the crash and the
+burst, and what is the next limit? One machine cannot answer that, because the load needs over 100 cores and packet limits for each machine.

@@ -26,6 +26,8 @@ const OPERATION_TIMEOUT: Duration = Duration::from_secs(300);
 const REGISTRATION_BATCH_LENGTH: usize = 256;
 /// Registration batches in flight over all shards.
 const REGISTRATION_CONCURRENCY: usize = 64;
+/// Each shard gets at least this many, so that round trips between sites do not limit the rate.
+const MIN_SHARD_REGISTRATION_CONCURRENCY: usize = 2;
 /// Devices that connect or send preload messages at once, over all shards.
 const DEVICE_CONCURRENCY: usize = 1024;
 /// Each shard gets at least this many, so that setup scales with the number of machines.
@@ -50,7 +52,8 @@ pub async fn register_accounts(driver: &Driver) -> Result<()> {
             .map(|account| register_account(driver, *account, get_home(account), push_address));
         try_join_all(registrations).await.map(drop)
     };
-    let concurrency = (REGISTRATION_CONCURRENCY / schedule.shard.count).max(1);
+    let concurrency =
+        (REGISTRATION_CONCURRENCY / schedule.shard.count).max(MIN_SHARD_REGISTRATION_CONCURRENCY);
     run_operations(batches, concurrency, register_batch)
         .await
         .context("cannot register the accounts")
