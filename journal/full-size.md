@@ -53,3 +53,48 @@ It held 512 cores for 35 minutes, of which 4 were the load. Generating the sched
 
 **Question.** On one machine, the collapse scripts pass and a relay needs half the CPU. Do 400 relays on separate machines now carry the crash and the
 burst, and what is the next limit? One machine cannot answer that, because the load needs over 100 cores and packet limits for each machine.
+
+One run of `06e84f31` on the same 86 machines' layout. The round trips between sites were 20 to 30 ms during the registration, and the workload's from then on.
+**The run fails its latency criteria, but nothing collapses.** All 39.8 million messages were saved and delivered once and in order. One of 15,146 moves, to relay 0,
+had no answer at the end of the drain; its cause is unknown.
+
+| | `ae6e30d` | `06e84f31` | Required | Limit |
+|---|---|---|---|---|
+| Steady p50 / p99 above the network delay | 107 ms / 178 s | 48 ms / 202 s | 25 / 100 ms | 12 ms |
+| Whole run without relay 0: p50 / p90 / p99 | | 52 ms / 400 ms / 5.1 s | | |
+| Saved in each second of the burst, of 312,000 | 250,000 to 268,000 | 259,000 to 299,000; relay 0's share is missing | | |
+| Unsaved at the end | 150,638 | 0 | 0 | |
+| CPU-µs for each exchange | 714 | 654 | 450 | |
+| The same on relay 0; 1 to 3; 4 to 15; 16 to 49; the other 350 | 227; 281; 405; 635; 1,232 | 223; 226; 385; 638; 1,210 | | |
+| Commit groups for each exchange, in those classes | 0.014; 0.026; 0.07; 0.22; 0.66 | 0.006; 0.03; 0.08; 0.23; 0.69 | | |
+| Disk bytes for each exchange | 12,700 | 8,967; 15,600 on the 350 | 7,000 | 3,200 |
+| Peer and checkpoint bytes for each exchange | 1,330; 900 | 965; 277 | | 790; 0 |
+| Mirror switches | 808 | 68 | 19 | |
+| Registrations/s | 33,000 | 74,000; 99,000 in a sample of 10 s, at 57 µs of the leader each | 100,000 | |
+| Cost of the run | 300 core-hours | 167 | | |
+
+| Time of the relay machines | Overall | Median | p90 | Last |
+|---|---|---|---|---|
+| Relays and mirrors | 33% | 32% | 38% | 42% |
+| The tunnel and other processes | 17% | 19% | 21% | 23% |
+| Interrupts | 5% | 5% | 5% | 6% |
+| Withheld by the hosts | 12% | 7% | 28% | 56% |
+| Waiting for a disk | 4% | 4% | 5% | 6% |
+| Idle | 30% | 30% | 38% | 46% |
+
+| Seconds until the shards had finished | Median | p90 | Last |
+|---|---|---|---|
+| Schedule | 62 | 81 | 111 |
+| Registration | 377 | 385 | 406 |
+| Connection of 2 million devices | 27 | 52 | 55 |
+| Audit | 47 | 54 | 55 |
+
+## Why the last were last
+
+1. **Relay 0's machine got half of the CPU time that it asked for.** It had been among the fastest in a test of 1 s, and then 36% of its core time was withheld. The relay carried about 5,800 of
+   12,700 messages/s each way throughout, refused 2 million submits as `overloaded`, and cleared its backlog after the load. It kept its mirror. A short test does not predict steal.
+2. **Steal explains the rest of the tail.** The median relay's commit had a p50 and p99 of 11 and 117 ms on the 23 machines with under 7% stolen, and 64 and 2,644 ms on the 4 with over 25%.
+3. **The CPU gains of a busy relay did not reach the small ones,** which use 69% of the time. Their cost is wake-ups and packets: on a machine with 12 of them, 49% was in the kernel and
+   22% in context switches. The relay machines sent and received 38 TCP segments for each exchange, idle devices' pings included.
+4. **Of the 68 switches,** 40 left a slow mirror, 12 a failed one, 9 returned to a former mirror and 7 went to a preferred kind. The crash caused some of the last three.
+5. **Checkpoints** of relay 0 were as large as its commits, and those of relays 1 to 3 were 44% of theirs. The limit is a fifth.
