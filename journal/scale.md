@@ -88,3 +88,31 @@ The final code ran on 100 machines, which was all that the machine time allowed.
 times, but failed with a p99 of 139 ms above the network. I had put the driver in the near site, so the distant relays' devices were
 45 ms from their home, which the workload does not subtract. With the driver in a site of its own it was 94 ms. That is close to the 90 ms
 round trip of a route lookup from the distant site; a read replica there should remove it, and was not tried.
+
+## Full load without mirrors
+
+400 relays, 5 directory voters and 4 read replicas in four sites with round trips of 20 to 280 ms carry 156,000 messages/s,
+about 98% of them across relays, and 63 moves/s. The measured interval is 5 minutes.
+
+| | `full_load.toml` (`f2d8907`) | `full_rate.toml` (`4d883d1`) |
+|---|---|---|
+| Accounts | 30 million, registered through the API at 97,000/s within 20 ms of the directory's leader | 3 million |
+| Connected devices | 2.02 million | About 300,000 |
+| Relay machines of 8 cores | 40, the fastest of 44 | 32 |
+| Invariants, in 56.2 million messages and 22,705 moves | **No violation** | **No violation** |
+| Latency above the network delay, p50 / p90 / p99 / longest | 13 ms / 37 ms / **185 ms** / 7.8 s | 20 ms / 39 ms / **79 ms** / 2.2 s |
+| Move duration, p50 / p99 / longest | 0.6 / 1.6 / 3.6 s | 0.6 / 1.6 / 7.1 s |
+| Submits refused as `overloaded` | 1,355 | 0 |
+| Relay CPU | 100 cores | 92 cores |
+| Relay memory, largest / median | 1,875 / 237 MiB | 1,280 / 144 MiB |
+| Directory | 3.4 cores in all; 6.7 GiB of disk a node; 0.5 GiB of memory on a follower, 2.2 GiB on the leader | 2.2 cores in all |
+| Route lookups, mean of 6 minutes from empty caches | 20,500/s | 12,700/s |
+| Retransmissions | 0.02% | 0.02% |
+
+**The 100 ms target is missed with 30 million accounts, and holds with 3 million.** The delay comes in bursts, in 65 of the 300
+seconds, from the machine of the largest relay (14,000 messages/s each way). That relay gives every `overloaded` answer, and its outbox grows in
+the bursts. Its machine retransmits 131,000 TCP segments, and no other more than 22,000. The likely limit is the tunnel's single
+thread, which was 86% busy in one sample; the relay itself uses 3.3 of the 8 cores, and none of its commits takes over 256 ms.
+
+The driver needs many machines too: the run has 36. With 16, the network of one collapsed under its 126,000
+devices for four minutes, which gave a p99 of 126 s and no violation.
