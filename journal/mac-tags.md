@@ -60,8 +60,20 @@ The model runs the real handlers, with a device that tags for any relay, and a t
 None violates a promise. Four mutants do: expiring without a probe, ignoring its watermark, exporting to version 3, and expiring despite a tag. The last one survived
 at first. It needs a recipient that leaves and returns while a copy is delayed, and a repeated packet so that the sender learns of the move.
 
-What remains: the probe's flow record is retired once the flow is empty. A former home that replays its tagged copy after that is refused only by the check of its route, so
-within [that check's windows](../docs/promises.md#former-homes) it can add an unreadable entry for an expired, invalid envelope.
+### A replay after the retirement
+
+The probe's flow record was retired once the flow was empty, and that raised the floor only to the record's highest key. A former home's tagged copy was then refused only by
+[the check of its route](../docs/promises.md#former-homes). The model now lets the recipient's home believe the first route again, and finds the expired envelope appended.
+
+| Option | Result |
+|---|---|
+| Verify the signature of a flow's first message | A former home creates the record with a probe. It also costs every new flow a check. |
+| Accept no tag for an overdue key | Makes a safety rule depend on the clock, and the record is retired before that |
+| The sender's home remembers that it owes a `Cancel` | A new field in the flow row, which would have to outlive its keys and has no form in version 3 |
+| After a move, always wait for the deadline | A former home could block the flow for 7 days |
+| **After a move, expire it only before a later message** | Built. That message counts as transmitted, so its verdict or its `Cancel` raises a watermark, and no `Retire` is confirmed until then. |
+
+An invalid envelope that ends its flow blocks nothing while it waits. The cover is lost if the sender is recovered, or moves to `ae6e30d`, before that later message is resolved.
 
 ## A wrong guess in the library
 

@@ -4,8 +4,9 @@ use std::time::Duration;
 
 use vireo_core::{Input, LinkState, LookupResult};
 use vireo_protocol::{
-    AccountId, AccountRequest, AccountResponse, ExpiryReason, FlowId, FlowOperation, FlowReply,
-    KeyQuery, MessageKey, MessageStatus, PeerMessage, Signature, Submit, Verdict,
+    AccountId, AccountRequest, AccountResponse, Event, ExpiryReason, FlowId, FlowOperation,
+    FlowReply, KeyQuery, MessageKey, MessageStatus, PeerMessage, Signature, Submit, TimelineEntry,
+    Verdict,
 };
 
 use crate::fixtures::*;
@@ -93,18 +94,54 @@ fn refused_envelope_with_a_tag_expires_at_its_deadline() {
 }
 
 #[test]
-fn refused_envelope_with_a_tag_moves_only_to_version_4_and_then_expires() {
+fn refused_envelope_with_a_tag_moves_only_to_version_4_and_then_expires_before_the_next_message() {
     for old_relay in [Some(create_relay_id(1)), None] {
         let (mut pair, key) = queue_tagged_message(0);
         pair.run_for(Duration::from_secs(3));
         pair.nodes[0].shared.old_relay = old_relay;
         assert_eq!(pair.move_account(ACCOUNTS[0], |_| {}), old_relay.is_none());
+        pair.send_message(ACCOUNTS[0], ACCOUNTS[1]);
         pair.run_for(Duration::from_secs(3));
         let expected = match old_relay {
             Some(_) => MessageStatus::Pending,
             None => MessageStatus::Expired(ExpiryReason::InvalidSignature),
         };
         assert_eq!(pair.get_status(ACCOUNTS[0], key), expected);
+    }
+}
+
+#[test]
+fn former_home_cannot_append_an_expired_envelope_after_the_flow_record_is_retired() {
+    for has_next_message in [false, true] {
+        let ((mut pair, key), [sender, recipient, _]) = (queue_tagged_message(1), ACCOUNTS);
+        let former_route = pair.get_route(sender);
+        // The `Deliver` is delayed until the end.
+        let mut delayed = None;
+        pair.deliver_input(0, Some(Input::CreditAvailable(create_relay_id(1))), |input| {
+            if matches!(input, Input::Peer { message: PeerMessage::FlowRequest(_), .. }) {
+                delayed =
+                    Some(std::mem::replace(input, Input::CreditAvailable(create_relay_id(0))));
+            }
+        });
+        assert!(delayed.is_some() && pair.move_account(sender, |_| {}));
+        pair.run_for(Duration::from_secs(3));
+        if has_next_message {
+            pair.send_message(sender, recipient);
+        }
+        let mut status = MessageStatus::Pending;
+        while !status.is_resolved() {
+            pair.run_for(Duration::from_secs(1));
+            status = pair.get_status(sender, key);
+        }
+        assert!(matches!(status, MessageStatus::Expired(_)), "{status:?}");
+        pair.run_for(4 * DELIVERY_WINDOW);
+        assert_eq!(pair.nodes[1].summarize_account(recipient).unwrap().flow_record_count, 0);
+
+        // A lookup at a lagging directory node makes the recipient's home believe the former home.
+        pair.nodes[1].shared.believe_route(former_route);
+        pair.deliver_input(1, delayed, |_| {});
+        let is_replayed = |entry: &TimelineEntry| matches!(&entry.event, Event::Message(envelope) if envelope.message.key == key);
+        assert!(!pair.read_timeline(recipient).entries.iter().any(is_replayed));
     }
 }
 

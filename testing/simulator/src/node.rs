@@ -77,6 +77,12 @@ impl SharedState {
         self.routes.insert(route.account, route);
     }
 
+    /// Replaces what is known about an account with `route`, as a restart and a stale lookup do.
+    pub fn believe_route(&mut self, route: Route) {
+        self.routes.insert(route.account, route);
+        self.confirmed_ranks.insert(route.account, route.rank());
+    }
+
     /// Records the rank of `route`, which a lookup or the change feed has reported.
     pub fn confirm_rank(&mut self, route: Route) {
         let rank = self.confirmed_ranks.entry(route.account).or_default();

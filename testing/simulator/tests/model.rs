@@ -13,6 +13,7 @@ const ONE_MESSAGE: Bounds = Bounds {
     operator_action_count: 0,
     skip_count: 0,
     invented_route_count: 0,
+    stale_route_count: 0,
     invalid_message_count: 0,
     old_relay: false,
     sender_offer_count: 0,
@@ -113,7 +114,10 @@ fn outcome_is_true_although_a_device_tags_an_invalid_signature() {
     let with_old_relay = Bounds { old_relay: true, ..invalid };
     let sender_move = Bounds { sender_move_count: 1, ..with_old_relay };
     let return_of_recipient = Bounds { recipient_move_count: 2, fault_count: 1, ..invalid };
+    let stale_route =
+        Bounds { sender_move_count: 1, stale_route_count: 1, tick_count: 1, ..invalid };
     for bounds in [
+        stale_route,
         Bounds { message_count: 2, invalid_message_count: 2, ..invalid },
         Bounds { tick_count: 1, ..sender_move },
         Bounds { fault_count: 1, ..sender_move },
@@ -135,6 +139,7 @@ fn outcome_is_true_although_a_device_tags_an_invalid_signature() {
         (Mutant::ExpireAppendedEnvelope, sender_move),
         (Mutant::ExportInvalidEnvelope, sender_move),
         (Mutant::ExpireTaggedEnvelope, return_of_recipient),
+        (Mutant::ExpireLastInvalidEnvelope, stale_route),
     ] {
         let property =
             check_model(bounds, Some(mutant)).counterexample.map(|found| found.0.property);

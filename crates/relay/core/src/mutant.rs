@@ -41,6 +41,8 @@ pub enum Mutant {
     ExpireAppendedEnvelope,
     /// It expires such an envelope although its own copy with a tag may still be appended.
     ExpireTaggedEnvelope,
+    /// After a move, it expires such an envelope although no later message will raise the flow's watermarks.
+    ExpireLastInvalidEnvelope,
     /// It exports such an envelope to a relay of protocol version 3.
     ExportInvalidEnvelope,
     /// A shared body is deleted while one of its copies is unresolved.
@@ -86,7 +88,7 @@ impl Mutant {
     pub const ALL: &'static [Self] = Self::VARIANTS;
     /// The mutants that only the model exposes, because they need a relay that skips a message or
     /// invents a route, or a device that tags an invalid signature.
-    pub const NEEDING_MODEL: [Self; 8] = [
+    pub const NEEDING_MODEL: [Self; 9] = [
         Self::TrustUnsignedRoute,
         Self::NoSkippedKeyCheck,
         Self::CumulativeDelivered,
@@ -94,6 +96,7 @@ impl Mutant {
         Self::ExpireRefusedEnvelope,
         Self::ExpireAppendedEnvelope,
         Self::ExpireTaggedEnvelope,
+        Self::ExpireLastInvalidEnvelope,
         Self::ExportInvalidEnvelope,
     ];
     /// Whether this build contains the mutants.

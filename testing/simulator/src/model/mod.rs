@@ -47,6 +47,9 @@ pub struct Bounds {
     /// Deliveries that another relay repeats with an unsigned route of a higher version to itself.
     #[arg(long, default_value_t = 0)]
     pub invented_route_count: u8,
+    /// Times that the recipient's home forgets the sender's moves, and believes its first home.
+    #[arg(long, default_value_t = 0)]
+    pub stale_route_count: u8,
     /// Messages whose device tags an invalid signature, for its home and for any relay.
     #[arg(long, default_value_t = 0)]
     pub invalid_message_count: u8,

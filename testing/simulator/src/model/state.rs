@@ -65,6 +65,8 @@ pub(super) enum Action {
         relay: usize,
     },
     ToggleBlock,
+    /// The recipient's home believes the sender's first route again.
+    BelieveFirstRoute,
     Erase {
         account_index: usize,
     },
@@ -168,6 +170,9 @@ impl State {
         if self.get_route(0).incarnation > 1 {
             add_action(remaining.message_count, Action::SubmitLowerKey);
         }
+        if self.get_route(0).version > 1 {
+            add_action(remaining.stale_route_count, Action::BelieveFirstRoute);
+        }
         add_action(remaining.block_change_count, Action::ToggleBlock);
         for account_index in 0..ACCOUNT_COUNT {
             let relay = get_relay_index(self.get_route(account_index).home);
@@ -259,6 +264,12 @@ impl State {
             Action::SubmitLowerKey => {
                 let lag = Duration::from_millis(1 + u64::from(self.submitted_count));
                 self.submit_message(MessageKey::new(START_TIME - lag, [0; 10]), None)
+            }
+            Action::BelieveFirstRoute => {
+                self.remaining.stale_route_count -= 1;
+                let route = Route::new(create_account_id(0), create_relay_id(0));
+                let relay = get_relay_index(self.get_route(1).home);
+                self.change_node(relay, |node| node.shared.believe_route(route))
             }
             Action::ToggleBlock => {
                 let (flow, home) = (create_flow(), self.get_route(1).home);

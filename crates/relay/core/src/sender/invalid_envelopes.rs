@@ -7,6 +7,9 @@
 //! A refusal is no verdict: a copy with a valid tag may have been appended, or may be on its way.
 //! The outcome of a transmitted envelope therefore comes from a probe, which returns the flow's
 //! `delivered_through` and makes the recipient's home refuse the sender's former homes.
+//!
+//! That refusal ends when the flow record is retired, and a retirement excludes only the keys up to
+//! the record's highest. So the verdict of a later message, or a `Cancel`, must follow the expiry.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -44,6 +47,41 @@ impl Outbox<'_, '_> {
         Ok(message.is_some_and(|message| !self.account.transaction.host.verify_envelope(&message)))
     }
 
+    /// Returns whether another relay may hold a copy with a tag.
+    fn has_former_home(&self) -> bool {
+        let route = self.account.route;
+        route.version > 1 || route.hop.is_some()
+    }
+
+    /// From now on, only the recipient's home can resolve the messages up to `key`.
+    fn mark_transmitted(&mut self, key: MessageKey) {
+        if key > self.flow.transmitted_through {
+            self.flow.transmitted_through = key;
+            self.account.transaction.write_row(&self.id.flow_key(), &self.flow);
+        }
+    }
+
+    /// Makes a later message cover the expired keys of `verdicts`, which start the outbox. Without
+    /// one, the last of them stays unresolved and covers the others.
+    fn cover_expired_keys(
+        &mut self,
+        verdicts: &mut Vec<(OutboxEntry, MessageStatus)>,
+        delivered_through: MessageKey,
+    ) -> Result {
+        let last_key = verdicts.last().map(|(entry, _)| entry.key);
+        let last_key = last_key.filter(|&key| key > delivered_through && self.has_former_home());
+        #[cfg(feature = "mutants")]
+        let last_key = last_key.filter(|_| {
+            !crate::Mutant::ExpireLastInvalidEnvelope.is_enabled(&self.account.transaction)
+        });
+        let Some(last_key) = last_key else { return Ok(()) };
+        match self.find_pending_key(last_key)? {
+            Some(next_key) => self.mark_transmitted(next_key),
+            None => drop(verdicts.pop()),
+        }
+        Ok(())
+    }
+
     /// The key has this home's rank, so that it ignores the answer to a probe of an earlier one.
     pub(super) fn get_fence_key(&self) -> MessageKey {
         MessageKey::new_fence_probe(self.account.route.rank())
@@ -67,7 +105,12 @@ impl Scheduler {
         if is_first_valid {
             return Ok(run_length);
         }
-        let is_transmitted = rows[0].message.key <= outbox.flow.transmitted_through;
+        // A former home may have transmitted the envelope without saying so.
+        let (first_key, has_former_home) = (rows[0].message.key, outbox.has_former_home());
+        if has_former_home {
+            outbox.mark_transmitted(first_key);
+        }
+        let is_transmitted = first_key <= outbox.flow.transmitted_through;
         #[cfg(feature = "mutants")]
         let is_transmitted = is_transmitted
             && !crate::Mutant::ExpireRefusedEnvelope.is_enabled(&outbox.account.transaction);
@@ -105,7 +148,8 @@ impl Scheduler {
             let is_decided = (is_appended || !is_tagged) && !transaction.host.verify_envelope(row);
             is_decided.then(|| (row.into(), status))
         };
-        let verdicts = Vec::from_iter(rows.iter().map_while(decide_status));
+        let mut verdicts = Vec::from_iter(rows.iter().map_while(decide_status));
+        outbox.cover_expired_keys(&mut verdicts, delivered_through)?;
         if !verdicts.is_empty() {
             self.resolve_prefix(outbox, &verdicts)?;
         }
