@@ -167,7 +167,7 @@ impl FrameCompactor {
 }
 
 /// What a reply echoes.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 struct RequestId {
     key: MessageKey,
     attempt: u32,
@@ -186,6 +186,14 @@ impl RequestId {
         }
     }
 
+    /// Returns a short form for a map's key. Of two requests that share it, the second gets no reference.
+    fn to_fingerprint(self) -> u64 {
+        let words = self.key.0.as_chunks().0.iter().chain(&self.flow.sender.0.as_chunks().0[..1]);
+        words.fold(self.attempt.into(), |hash: u64, word| {
+            hash.rotate_left(21) ^ u64::from_be_bytes(*word)
+        })
+    }
+
     fn from_reply(reply: &FlowReply) -> Self {
         let FlowReply { flow, key, incarnation, .. } = *reply;
         Self { flow, key, incarnation, attempt: reply.attempt & ATTEMPT_MASK }
@@ -196,11 +204,12 @@ impl RequestId {
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
 struct References {
     requests: BTreeMap<u64, RequestId>,
-    references: BTreeMap<RequestId, u64>,
+    /// By the request's fingerprint.
+    references: BTreeMap<u64, u64>,
 }
 
 impl References {
-    /// Returns false if the map is full, or already has `reference` or `request`.
+    /// Returns false if the map is full, or already has `reference` or the fingerprint of `request`.
     fn insert_request(&mut self, reference: u64, request: RequestId) -> bool {
         // A request may never be answered.
         if let Some((&oldest, _)) = self.requests.first_key_value()
@@ -210,7 +219,7 @@ impl References {
         }
         let is_inserted = self.requests.len() < MAX_REFERENCE_COUNT
             && !self.requests.contains_key(&reference)
-            && *self.references.entry(request).or_insert(reference) == reference;
+            && *self.references.entry(request.to_fingerprint()).or_insert(reference) == reference;
         if is_inserted {
             self.requests.insert(reference, request);
         }
@@ -219,14 +228,16 @@ impl References {
 
     fn remove_reference(&mut self, reference: u64) -> Option<RequestId> {
         let request = self.requests.remove(&reference)?;
-        self.references.remove(&request);
+        self.references.remove(&request.to_fingerprint());
         Some(request)
     }
 
     fn remove_request(&mut self, request: &RequestId) -> Option<u64> {
-        let reference = self.references.remove(request)?;
-        self.requests.remove(&reference);
-        Some(reference)
+        let reference = *self.references.get(&request.to_fingerprint())?;
+        (self.requests[&reference] == *request).then(|| {
+            self.remove_reference(reference);
+            reference
+        })
     }
 }
 

@@ -84,6 +84,18 @@ fn replies_expand_in_any_order_also_beyond_the_references_and_for_repeated_reque
 }
 
 #[test]
+fn verdict_never_takes_the_reference_of_another_flow_with_the_same_key() {
+    let mut pair = Pair::new();
+    pair.send_request(0);
+    let request = create_request(0);
+    let flow = FlowId { recipient: AccountId([9; 32]), ..request.flow() };
+    let (key, attempt, verdict) = (request.key(), request.attempt, Verdict::Delivered);
+    let reply = FlowReply { flow, key, incarnation: 1, attempt, verdict };
+    assert!(pair.transfer_frame(1, LinkFrame::Message(PeerMessage::FlowReply(reply))) > 100);
+    assert!(pair.send_reply(0, Verdict::Delivered) < 10);
+}
+
+#[test]
 fn receipt_of_another_boot_and_a_signed_route_are_sent_whole() {
     let mut pair = Pair::new();
     let sizes =
