@@ -20,6 +20,12 @@ time; [docs/](../docs/) describes the current one.
 - [CI as a graph of steps](parallel-ci.md)
 - [Simulation and model checking](simulation.md)
 
+## Fleets
+
+- [The fleet's agent and controller](fleet-controller.md)
+- [One URL, one record, and hops](fleet-record.md)
+- [Taking over a fleet (design)](fleet-takeover.md)
+
 ## Mirrors and takeover
 
 - [Mirrors: checkpoints and restore](mirror-checkpoints.md)

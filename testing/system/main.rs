@@ -16,6 +16,7 @@ mod disk_faults;
 mod drain;
 mod expiry;
 mod fixtures;
+mod fleet;
 mod mirrors;
 mod mixed_releases;
 mod moderation;

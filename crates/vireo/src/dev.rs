@@ -11,7 +11,7 @@ use std::{
 use anyhow::{Context, Result, bail};
 use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
-use vireo_cluster::{Cluster, ClusterSpec, Node};
+use vireo_cluster::{Cluster, ClusterSpec, FleetSpec, Node};
 use vireo_protocol::SecretKey;
 
 use crate::{error::CodedError, output::Output, signals::create_shutdown_token};
@@ -45,6 +45,9 @@ struct Settings {
     /// Number of nodes per relay
     #[arg(long = "replicas", value_name = "N", default_value_t = 1, value_parser = clap::value_parser!(u16).range(1..=5))]
     replica_count: u16,
+    /// Also run a fleet of N machines, with one cell for each
+    #[arg(long = "fleet", value_name = "N", value_parser = clap::value_parser!(u16).range(3..=200))]
+    fleet_machine_count: Option<u16>,
     /// Time after which an undelivered message expires
     #[arg(long, value_name = "DURATION", default_value = "7d", value_parser = |text: &str| parse_duration("delivery_window", text))]
     delivery_window: Duration,
@@ -76,6 +79,10 @@ pub(crate) async fn run_command(arguments: Arguments, output: Output) -> Result<
         let peers = BTreeMap::from([("allow_same_machine_mirror", true)]);
         relay.config_overrides.insert("peers".into(), peers.into());
     }
+    spec.fleet = settings.fleet_machine_count.map(|count| FleetSpec {
+        config_overrides: toml::toml! { relay.rate_limits.enabled = rate_limits },
+        ..FleetSpec::new(count.into())
+    });
     let cluster = Cluster::create(&spec)?;
     let result =
         shutdown.run_until_cancelled(supervise_cluster(&cluster, &description_path, output)).await;
@@ -99,6 +106,11 @@ async fn supervise_cluster(
         .map(|(index, relay)| {
             format!("relay {index}  {}  {}", relay.url, relay.nodes[0].config_path.display())
         })
+        .chain(
+            cluster
+                .fleet()
+                .map(|fleet| format!("fleet    {}  {}", fleet.url, fleet.config_path.display())),
+        )
         .collect();
     output.print_result(&description, lines.join("\n"))?;
     output.print_note(format_args!(
@@ -135,7 +147,24 @@ fn describe_cluster(cluster: &Cluster) -> Result<Value> {
     for relay in cluster.relays() {
         relays.push(json!({ "id": relay.id, "url": relay.url, "urls": relay.urls, "nodes": describe_nodes(&relay.nodes)? }));
     }
-    Ok(json!({ "directory": describe_nodes(cluster.directory_nodes())?, "relays": relays }))
+    let mut description =
+        json!({ "directory": describe_nodes(cluster.directory_nodes())?, "relays": relays });
+    if let Some(fleet) = cluster.fleet() {
+        let describe_machine = |index| {
+            let (pid, data_directory) =
+                (fleet.get_agent_process_id(index)?, fleet.get_machine_directory(index));
+            Some(
+                json!({ "host": fleet.get_host(index), "pid": pid, "data_dir": data_directory.to_string_lossy() }),
+            )
+        };
+        let (machines, config) = (
+            Vec::from_iter((0..).map_while(describe_machine)),
+            fleet.config_path.to_string_lossy(),
+        );
+        description["fleet"] =
+            json!({ "id": fleet.id, "url": fleet.url, "config": config, "machines": machines });
+    }
+    Ok(description)
 }
 
 /// The description exists only while the federation is ready, so scripts can wait for it.
@@ -172,10 +201,11 @@ fn load_key_seed(directory: &Path, settings: &Settings) -> Result<[u8; 32]> {
         .with_context(|| format!("cannot read {}", settings_path.display()))?;
     if saved != *settings {
         let detail = format!(
-            "{} holds a federation with --relays {} --replicas {} --delivery-window {:?}; repeat those options or use another --data-dir",
+            "{} holds a federation with --relays {} --replicas {}{} --delivery-window {:?}; repeat those options or use another --data-dir",
             directory.display(),
             saved.relay_count,
             saved.replica_count,
+            saved.fleet_machine_count.map(|count| format!(" --fleet {count}")).unwrap_or_default(),
             humantime::format_duration(saved.delivery_window).to_string()
         );
         bail!(CodedError::new("settings_conflict", detail));

@@ -4,6 +4,7 @@ mod demo;
 mod dev;
 mod directory;
 pub mod error;
+mod fleet;
 mod logging;
 mod mirror;
 mod node;
@@ -98,6 +99,8 @@ enum Command {
     /// Set up or run a standalone mirror, which stores an encrypted copy of a relay's data
     #[command(subcommand)]
     Mirror(MirrorCommand),
+    /// Set up, run or inspect a fleet: many machines that serve under one URL
+    Fleet(fleet::Arguments),
     /// Run a local federation, one process per node, until interrupted
     Dev(dev::Arguments),
     /// Print a shell completion script
@@ -138,7 +141,12 @@ fn start_runtime(arguments: Arguments, output: Output) -> anyhow::Result<()> {
             | Command::Directory(DirectoryCommand::Run(_))
             | Command::Mirror(MirrorCommand::Run(_))
     );
-    logging::init_logging(arguments.log_format, if is_node { node::LOG_FILTER } else { "error" })?;
+    let is_service =
+        is_node || matches!(&arguments.command, Command::Fleet(fleet) if fleet.is_service());
+    logging::init_logging(
+        arguments.log_format,
+        if is_service { node::LOG_FILTER } else { "error" },
+    )?;
     let core_count = match arguments.command {
         // A mirror has its own thread, and its runtime only accepts connections.
         Command::Mirror(MirrorCommand::Run(_)) => 1,
@@ -190,6 +198,7 @@ async fn run_command(command: Command, context: &Context) -> anyhow::Result<()> 
             mirror::write_mirror_files(options, context.output)
         }
         Command::Mirror(MirrorCommand::Run(arguments)) => node::run_mirror(arguments).await,
+        Command::Fleet(arguments) => fleet::run_command(arguments, context.output).await,
         Command::Dev(arguments) => dev::run_command(arguments, context.output).await,
         Command::Completions { shell } => {
             let mut script = Vec::new();

@@ -11,8 +11,9 @@ use vireo_config::{
 };
 use vireo_mirror_host::standalone::StandaloneConfig;
 use vireo_protocol::{RelayId, SecretKey};
+use vireo_transport::select_interface;
 
-use crate::node_files::{check_output_directory, select_interface};
+use crate::node_files::check_output_directory;
 use crate::output::Output;
 
 #[derive(clap::Args)]

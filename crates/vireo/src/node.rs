@@ -51,7 +51,7 @@ pub(crate) async fn run_mirror(arguments: Arguments) -> Result<()> {
 }
 
 /// Sets a node's file limit and signal handlers, and returns its shutdown token.
-fn prepare_process() -> std::io::Result<CancellationToken> {
+pub(crate) fn prepare_process() -> std::io::Result<CancellationToken> {
     vireo_transport::raise_open_file_limit()?;
     ignore_hangups()?;
     create_shutdown_token()

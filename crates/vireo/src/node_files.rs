@@ -1,6 +1,5 @@
 //! What the commands that write the files of a relay or directory node share.
 
-use std::net::{IpAddr, Ipv4Addr, Ipv6Addr};
 use std::path::Path;
 
 use anyhow::{Result, ensure};
@@ -19,12 +18,7 @@ pub(crate) fn check_output_directory(path: &Path) -> Result<()> {
     Ok(())
 }
 
-/// Returns the address to listen on. A node with a loopback `host` listens on no other interface.
-pub(crate) fn select_interface(host: &str) -> IpAddr {
-    match host.trim_matches(['[', ']']).parse::<IpAddr>() {
-        Ok(address) if address.is_loopback() => address,
-        Ok(IpAddr::V6(_)) => Ipv6Addr::UNSPECIFIED.into(),
-        _ if host == "localhost" => Ipv4Addr::LOCALHOST.into(),
-        _ => Ipv4Addr::UNSPECIFIED.into(),
-    }
+/// Returns whether `host` is an IP address that relays do not dial by default.
+pub(crate) fn is_private_host(host: &str) -> bool {
+    host.trim_matches(['[', ']']).parse().is_ok_and(vireo_transport::is_private_address)
 }

@@ -116,6 +116,9 @@ pub struct NodeArguments {
     /// The binary under test [default: `vireo` next to this program]
     #[arg(long, value_name = "FILE")]
     pub vireo_binary: Option<PathBuf>,
+    /// Another release, for the relays that are not cells of the fleet
+    #[arg(long, value_name = "FILE")]
+    pub peer_binary: Option<PathBuf>,
     /// Machines on which `serve` runs the relays. Host i is in site i mod 4
     #[arg(long, value_delimiter = ',', requires = "key_seed", help_heading = "Across machines")]
     pub hosts: Vec<String>,

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use vireo_core::{Input, LookupResult};
 use vireo_directory_core::{RegisterConditions, apply_register_operation};
-use vireo_protocol::{AccountId, Register, RegisterOperation, RelayId, Route};
+use vireo_protocol::{AccountId, FleetRecord, Register, RegisterOperation, RelayId, Route};
 
 use crate::fixtures::commit_route;
 
@@ -12,6 +12,8 @@ use crate::fixtures::commit_route;
 pub struct Registers {
     values: BTreeMap<AccountId, Register>,
     pub closing_relays: BTreeSet<RelayId>,
+    /// The record with which each relay has joined a fleet.
+    pub fleets: BTreeMap<RelayId, FleetRecord>,
     pub mutant: Option<DirectoryMutant>,
 }
 
@@ -26,6 +28,12 @@ pub enum DirectoryMutant {
     PendingClaim,
     /// The release may have been voided.
     VoidRelease,
+    /// The source's fleet need not list the destination.
+    UnlistedDestination,
+    /// The destination's fleet need not list the source.
+    UnlistedSource,
+    /// Their records may be of different fleets.
+    OtherFleet,
 }
 
 impl Registers {
@@ -58,12 +66,24 @@ impl Registers {
         {
             conditions.is_home_closing = self.closing_relays.contains(&current.route.home);
             conditions.is_caller_closing = self.closing_relays.contains(&caller);
+            let home = current.route.home;
+            let mut records =
+                self.fleets.get(&home).cloned().zip(self.fleets.get(&caller).cloned());
+            if let Some((source, destination)) = &mut records {
+                match self.mutant {
+                    Some(DirectoryMutant::UnlistedDestination) => source.cells.push(caller),
+                    Some(DirectoryMutant::UnlistedSource) => destination.cells.push(home),
+                    Some(DirectoryMutant::OtherFleet) => destination.fleet = source.fleet,
+                    _ => {}
+                }
+                conditions.is_same_fleet = source.is_shared_with(home, destination, caller);
+            }
             match self.mutant {
                 Some(DirectoryMutant::OpenSource) => conditions.is_home_closing = true,
                 Some(DirectoryMutant::ClosingDestination) => conditions.is_caller_closing = false,
                 Some(DirectoryMutant::PendingClaim) => current.claim = None,
                 Some(DirectoryMutant::VoidRelease) => current.fence_epoch = release.fence_epoch,
-                None => {}
+                _ => {}
             }
         }
         let changed =

@@ -19,6 +19,8 @@ const ONE_MESSAGE: Bounds = Bounds {
     sender_offer_count: 0,
     recipient_offer_count: 0,
     closing_count: 0,
+    fleet: false,
+    fleet_change_count: 0,
     directory_mutant: None,
     tick_count: 0,
     fault_count: 0,
@@ -32,6 +34,8 @@ const OUTDATED_ROUTES: Bounds = Bounds { outdated_routes: true, recovery_count: 
 
 const ONE_HOP: Bounds =
     Bounds { message_count: 0, recipient_offer_count: 1, closing_count: 1, ..ONE_MESSAGE };
+
+const ONE_FLEET_HOP: Bounds = Bounds { closing_count: 0, fleet: true, ..ONE_HOP };
 
 #[test]
 fn promises_hold_in_every_behavior() {
@@ -58,6 +62,10 @@ fn promises_hold_in_every_behavior() {
         Bounds { recipient_move_count: 1, fault_count: 1, ..ONE_HOP },
         Bounds { tick_count: 1, ..ONE_HOP },
         Bounds { recipient_offer_count: 2, closing_count: 2, ..ONE_HOP },
+        Bounds { message_count: 1, fleet_change_count: 1, ..ONE_FLEET_HOP },
+        Bounds { recipient_move_count: 1, fault_count: 1, ..ONE_FLEET_HOP },
+        Bounds { recipient_offer_count: 2, recovery_count: 1, ..ONE_FLEET_HOP },
+        Bounds { fleet_change_count: 2, closing_count: 1, tick_count: 1, ..ONE_FLEET_HOP },
     ] {
         let result = check_model(bounds, None);
         println!("{bounds:?}: {} states", result.state_count);
@@ -176,6 +184,7 @@ fn outcome_is_true_although_operators_block_suspend_and_erase() {
 
 #[test]
 fn each_condition_of_the_directory_is_necessary() {
+    let fleet_change = Bounds { fleet_change_count: 1, ..ONE_FLEET_HOP };
     for (mutant, bounds, expected) in [
         (DirectoryMutant::OpenSource, ONE_HOP, Property::AccountControl),
         (
@@ -189,6 +198,25 @@ fn each_condition_of_the_directory_is_necessary() {
             Property::AccountControl,
         ),
         (DirectoryMutant::VoidRelease, Bounds { tick_count: 1, ..ONE_HOP }, Property::SingleHome),
+        (DirectoryMutant::OpenSource, ONE_FLEET_HOP, Property::AccountControl),
+        (DirectoryMutant::UnlistedDestination, fleet_change, Property::AccountControl),
+        (DirectoryMutant::UnlistedSource, fleet_change, Property::AccountControl),
+        (DirectoryMutant::OtherFleet, fleet_change, Property::AccountControl),
+        (
+            DirectoryMutant::ClosingDestination,
+            Bounds { closing_count: 1, ..ONE_FLEET_HOP },
+            Property::AccountControl,
+        ),
+        (
+            DirectoryMutant::PendingClaim,
+            Bounds { recovery_count: 1, ..ONE_FLEET_HOP },
+            Property::AccountControl,
+        ),
+        (
+            DirectoryMutant::VoidRelease,
+            Bounds { tick_count: 1, ..ONE_FLEET_HOP },
+            Property::SingleHome,
+        ),
     ] {
         let result = check_model(Bounds { directory_mutant: Some(mutant), ..bounds }, None);
         assert_eq!(

@@ -8,7 +8,7 @@ use tokio::time::{Instant, sleep};
 use vireo_protocol::{Digest, FederationInfo, RelayId, SecretKey};
 use vireo_storage::remove_restart_records;
 
-use crate::{ClusterSpec, Metrics, Node, Signal, address::AddressAllocator, config};
+use crate::{ClusterSpec, LocalFleet, Metrics, Node, Signal, address::AddressAllocator, config};
 
 /// Long, because hundreds of processes may start at once on a busy machine.
 const READY_TIMEOUT: Duration = Duration::from_secs(120);
@@ -22,6 +22,7 @@ pub struct Cluster {
     federation: FederationInfo,
     directory_nodes: Vec<Arc<Node>>,
     relays: Vec<Relay>,
+    fleet: Option<LocalFleet>,
     /// Holds the port reservations.
     _allocator: AddressAllocator,
 }
@@ -71,10 +72,18 @@ impl Cluster {
             .map(|index| create_relay(spec, index, &federation, &mut allocator));
         let relays = relays.collect::<Result<_>>()?;
         allocator.save_ports()?;
-        Ok(Self { federation, directory_nodes, relays, _allocator: allocator })
+        let fleet =
+            spec.fleet.as_ref().map(|fleet| LocalFleet::create(spec, fleet, &federation, None));
+        Ok(Self {
+            federation,
+            directory_nodes,
+            relays,
+            fleet: fleet.transpose()?,
+            _allocator: allocator,
+        })
     }
 
-    /// Starts this machine's directory nodes, mirrors and relay nodes, in this order, and waits until they are ready.
+    /// Starts this machine's directory nodes, mirrors, relay nodes and fleet, in this order, and waits until they are ready.
     pub async fn start(&self) -> Result<()> {
         let relay_nodes: Vec<_> = self.relay_nodes().cloned().collect();
         let mirror_nodes: Vec<_> = self.mirror_nodes().cloned().collect();
@@ -86,6 +95,10 @@ impl Cluster {
             for node in local_nodes {
                 node.wait_until_ready(READY_TIMEOUT).await?;
             }
+        }
+        if let Some(fleet) = &self.fleet {
+            fleet.start().await?;
+            fleet.wait_until_settled().await?;
         }
         Ok(())
     }
@@ -126,6 +139,7 @@ impl Cluster {
 
     /// Stops the relays and then the other nodes with SIGTERM, and kills each node that does not exit in time.
     pub async fn stop(&self) -> Result<()> {
+        self.fleet.iter().for_each(LocalFleet::stop);
         let relay_results = join_all(self.relay_nodes().map(|node| stop_node(node))).await;
         let other_nodes = self.directory_nodes.iter().chain(self.mirror_nodes());
         let other_results = join_all(other_nodes.map(|node| stop_node(node))).await;
@@ -145,6 +159,18 @@ impl Cluster {
     /// Returns the relays in the order of the specification.
     pub fn relays(&self) -> &[Relay] {
         &self.relays
+    }
+
+    /// Returns the fleet, if the specification has one.
+    pub fn fleet(&self) -> Option<&LocalFleet> {
+        self.fleet.as_ref()
+    }
+
+    /// Returns the id and the nodes of each relay, and then of each cell of the fleet.
+    pub fn list_homes(&self) -> impl Iterator<Item = (RelayId, &[Arc<Node>])> {
+        let cells =
+            self.fleet.iter().flat_map(|fleet| &fleet.cells).map(|(id, nodes)| (*id, &nodes[..]));
+        self.relays.iter().map(|relay| (relay.id, &relay.nodes[..])).chain(cells)
     }
 
     /// Returns the directory nodes, then the nodes of each relay, then the standalone mirrors.
@@ -272,7 +298,7 @@ fn create_relay(
     let (mut nodes, mut peer_addresses) = (Vec::new(), Vec::new());
     for (index, addresses) in group.iter().enumerate() {
         let mut node = Node::new(
-            &spec.binary,
+            spec.peer_binary.as_ref().unwrap_or(&spec.binary),
             &spec.root_directory,
             "relay",
             &format!("{relay_index}-{index}"),
@@ -309,7 +335,8 @@ fn create_mirrors(
     for (index, &host_index) in spec.relays[relay_index].mirror_host_indices.iter().enumerate() {
         let addresses = allocator.allocate_node(host_index)?;
         let suffix = format!("{relay_index}-{index}");
-        let node = Node::new(&spec.binary, &spec.root_directory, "mirror", &suffix, &addresses);
+        let binary = spec.peer_binary.as_ref().unwrap_or(&spec.binary);
+        let node = Node::new(binary, &spec.root_directory, "mirror", &suffix, &addresses);
         let key = derive_key(spec, &node.name);
         let config = config::build_mirror_config(&addresses, relay_id);
         config::write_node_files(&node, &config, &key, federation, false)?;

@@ -16,10 +16,14 @@ const FEDERATION_FILE_NAME: &str = "federation.toml";
 impl Node {
     /// Merges `overrides` into the config file. They take effect at the next start.
     pub fn update_config(&self, overrides: Table) -> Result<()> {
-        let mut config = vireo_config::load_toml(&self.config_path)?;
-        merge_tables(&mut config, overrides);
-        crate::replace_file(&self.config_path, config.to_string())
+        update_file(&self.config_path, overrides)
     }
+}
+
+pub(crate) fn update_file(path: &std::path::Path, overrides: Table) -> Result<()> {
+    let mut config = vireo_config::load_toml(path)?;
+    merge_tables(&mut config, overrides);
+    crate::replace_file(path, config.to_string())
 }
 
 /// Writes the files of a local node. `is_bootstrap_node` makes a new node bootstrap its Raft group.

@@ -7,6 +7,8 @@ use std::{path::PathBuf, time::Duration};
 pub struct ClusterSpec {
     /// Path of the `vireo` binary.
     pub binary: PathBuf,
+    /// Replaces `binary` for the relays and their standalone mirrors.
+    pub peer_binary: Option<PathBuf>,
     /// Directory for all configs, keys, logs and data.
     pub root_directory: PathBuf,
     /// Seed of all keys. Equal seeds give the same federation and relay ids.
@@ -32,6 +34,8 @@ pub struct ClusterSpec {
     pub directory_config_overrides: toml::Table,
     /// The relays, by index.
     pub relays: Vec<RelaySpec>,
+    /// A fleet beside the relays. It needs the loopback placement, and is not proxied.
+    pub fleet: Option<crate::FleetSpec>,
 }
 
 impl ClusterSpec {
@@ -43,6 +47,7 @@ impl ClusterSpec {
     ) -> Self {
         Self {
             binary: binary.into(),
+            peer_binary: None,
             root_directory: root_directory.into(),
             key_seed: rand::random(),
             placement: Placement::Loopback,
@@ -55,6 +60,7 @@ impl ClusterSpec {
             directory_host_indices: vec![0],
             directory_config_overrides: toml::Table::new(),
             relays: vec![RelaySpec::default(); relay_count],
+            fleet: None,
         }
     }
 

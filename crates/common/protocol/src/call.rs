@@ -2,7 +2,7 @@
 
 use crate::{
     AccountInfo, AccountRequest, AccountResponse, ApiError, DeviceId, EncryptedTagKey, Ephemeral,
-    ErrorCode, InitialSettings, KeyBundle, KeyQuery, Login, MessageKey, MessageStatus,
+    ErrorCode, FleetRecord, InitialSettings, KeyBundle, KeyQuery, Login, MessageKey, MessageStatus,
     MoveOrRecover, Placement, PlacementStatus, ReadTimeline, RelayDescriptor, RelayId, Request,
     Response, SettingsPage, SettingsQuery, Signed, StandbyPolicy, Submit, SubmitMany, TimelinePage,
     Timestamp,
@@ -147,6 +147,11 @@ pub fn get_relay(relay: RelayId) -> Call<Vec<Signed<RelayDescriptor>>> {
     Call { request: Request::GetRelay(relay), parse_response: Response::into_relays }
 }
 
+/// [`Request::GetFleet`].
+pub fn get_fleet() -> Call<Option<Signed<FleetRecord>>> {
+    Call { request: Request::GetFleet, parse_response: Response::into_fleet }
+}
+
 /// [`Request::SampleRelays`].
 pub fn sample_relays() -> Call<Vec<Signed<RelayDescriptor>>> {
     Call { request: Request::SampleRelays, parse_response: Response::into_relays }
@@ -197,5 +202,6 @@ define_parsers! {
     into_keys -> KeyBundle { "Keys", Self::Account(AccountResponse::Keys(bundle)) => bundle }
     into_relays -> Vec<Signed<RelayDescriptor>> { "Relays", Self::Relays(relays) => relays }
     into_tag_key -> EncryptedTagKey { "TagKey", Self::TagKey(key) => key }
+    into_fleet -> Option<Signed<FleetRecord>> { "Fleet", Self::Fleet(record) => record }
     into_time -> Timestamp { "Time", Self::Time(time) => time }
 }

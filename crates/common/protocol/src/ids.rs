@@ -51,6 +51,14 @@ define_id!(
     /// The public key of a federation's directory; Bech32m in JSON.
     FederationId, "federation", "federation id"
 );
+define_id!(
+    /// The public key of a fleet; Bech32m in JSON.
+    FleetId, "fleet", "fleet id"
+);
+define_id!(
+    /// The public key of the agent on one machine of a fleet; Bech32m in JSON.
+    MachineId, "machine", "machine id"
+);
 
 fn parse_id(text: &str, prefix: &str, description: &'static str) -> Result<[u8; 32], ParseError> {
     let parsed = CheckedHrpstring::new::<Bech32m>(text).map_err(|_| {

@@ -28,7 +28,7 @@ pub const MAX_STANDBY_ROUTES: usize = 3;
 pub const MAX_PREFERRED_HOMES: usize = 8;
 /// Maximum route version: the highest integer that every JSON parser represents exactly.
 pub const MAX_ROUTE_VERSION: u64 = (1 << 53) - 1;
-/// Maximum number of hops of one route version. Each needs another relay to close.
+/// Maximum number of hops of one route version.
 pub const MAX_HOP_COUNT: u16 = (1 << 11) - 1;
 /// Maximum number of senders that an account blocks.
 pub const MAX_BLOCKED_SENDERS: u64 = 100_000;

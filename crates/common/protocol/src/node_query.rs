@@ -6,7 +6,7 @@
 use serde::{Deserialize, Serialize};
 
 use crate::directory::RelaySnapshot;
-use crate::{AccountId, Blob, FederationId, RelayId, Report, Route, Signed};
+use crate::{AccountId, ApiError, Blob, FederationId, RelayId, Report, Route, Signed};
 
 /// The ALPN identifier.
 pub const NODE_QUERY_PROTOCOL: &[u8] = b"vireo-node/1";
@@ -40,6 +40,13 @@ pub enum NodeQuery {
         /// The relay that drains or is taken over.
         home: RelayId,
     },
+    /// From a cell of the same fleet. Answered with `Redemption`, by the leader.
+    RedeemInvite {
+        /// The invite code.
+        code: String,
+        /// The account that presents it.
+        account: AccountId,
+    },
 }
 
 /// A frame from the server, which closes the connection after the last one or instead of a refusal.
@@ -62,6 +69,8 @@ pub enum NodeAnswer {
     ReportStored,
     /// How willing the relay is to take the accounts.
     DrainAdmission(DrainAdmission),
+    /// Whether the invite code admits the account.
+    Redemption(Result<(), ApiError>),
 }
 
 /// The answer to [`NodeQuery::ReadDrainAdmission`].

@@ -8,9 +8,9 @@ use utoipa::ToSchema;
 
 use crate::{
     AccountId, AccountRequest, AccountResponse, ApiError, Cursor, DeviceId, EncryptedTagKey,
-    Ephemeral, ErrorCode, FederationInfo, InitialSettings, KeyQuery, MIN_PROTOCOL_VERSION,
-    MessageKey, MessageStatus, MoveOrRecover, Nonce, PROTOCOL_VERSION, Placement, Receipt,
-    RelayDescriptor, RelayId, Signable, Signed, TimelineEntry, Timestamp,
+    Ephemeral, ErrorCode, FederationInfo, FleetRecord, InitialSettings, KeyQuery,
+    MIN_PROTOCOL_VERSION, MessageKey, MessageStatus, MoveOrRecover, Nonce, PROTOCOL_VERSION,
+    Placement, Receipt, RelayDescriptor, RelayId, Signable, Signed, TimelineEntry, Timestamp,
 };
 
 /// A frame from a device.
@@ -83,6 +83,8 @@ pub enum Request {
     /// Reports a sender to the operators of both homes. Needs a login and protocol version 4.
     /// Answered with `Account(Done)`.
     Report(Report),
+    /// Gets the record of this relay's fleet; needs no login. Needs protocol version 4. Answered with `Fleet`.
+    GetFleet,
 }
 
 /// An account's complaint about another, from which it has received a message.
@@ -120,6 +122,8 @@ pub enum Response {
     Time(Timestamp),
     /// A device's key for the tags of its envelopes.
     TagKey(EncryptedTagKey),
+    /// The record of the relay's fleet, if it is a cell.
+    Fleet(Option<Signed<FleetRecord>>),
 }
 
 /// A frame from a relay.

@@ -13,6 +13,7 @@ mod listener;
 #[cfg(unix)]
 mod open_files;
 mod proxy;
+mod proxy_protocol;
 mod resolver;
 mod socket;
 mod tcp_info;
@@ -33,6 +34,7 @@ pub use listener::{Accepted, Listener, ServerStream, get_prefix};
 #[cfg(unix)]
 pub use open_files::{get_open_file_limit, raise_open_file_limit};
 pub use proxy::{ProxyRules, Tunnel};
+pub use proxy_protocol::{Balancers, format_proxy_header, read_proxy_header};
 pub use resolver::{NODE_RESOLVER, Resolver};
-pub use socket::{TrafficClass, bind_tcp_listener, set_traffic_class};
+pub use socket::{TrafficClass, bind_tcp_listener, select_interface, set_traffic_class};
 pub use tcp_info::read_min_round_trip;

@@ -1,4 +1,4 @@
-//! Closing relays, the only ones from which an account moves without a request of its own.
+//! Closing relays, from which an account moves to any other without a request of its own.
 
 use vireo_protocol::RelayId;
 use vireo_protocol::directory::Change;

@@ -1,6 +1,8 @@
 //! The directory's state machine for one account.
 
-use vireo_protocol::{CommittedRoute, Register, RegisterOperation, RelayId, Route, Signed};
+use vireo_protocol::{
+    CommittedRoute, MAX_FLEET_HOP_COUNT, Register, RegisterOperation, RelayId, Route, Signed,
+};
 
 /// What an operation on a register needs to know about relays.
 #[derive(Clone, Copy, Debug, Default)]
@@ -12,6 +14,8 @@ pub struct RegisterConditions {
     pub is_home_closing: bool,
     /// The caller is registered as closing.
     pub is_caller_closing: bool,
+    /// The home and the caller have joined one fleet, each with a record that lists the other.
+    pub is_same_fleet: bool,
 }
 
 /// Returns the register's value after the verified `operation` of `caller`, or none if unchanged.
@@ -39,9 +43,11 @@ pub fn apply_register_operation(
                 && (release.source, release.destination) == (current.get_source(), caller);
             let is_valid =
                 is_released && route.home == caller && route.is_move_from(&current.route);
+            let is_fleet_hop = conditions.is_same_fleet
+                && route.hop.is_some_and(|hop| hop.count <= MAX_FLEET_HOP_COUNT);
             // Otherwise colluding homes could pass the account around, and each commit would
             // clear the claim that recovers it.
-            let is_standby_allowed = conditions.is_home_closing
+            let is_standby_allowed = (conditions.is_home_closing || is_fleet_hop)
                 && !conditions.is_caller_closing
                 && current.claim.is_none();
             // A refusal voids the release, so that the caller need not wait for the home to abort.

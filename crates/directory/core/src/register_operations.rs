@@ -89,6 +89,8 @@ impl Transaction<'_> {
                 conditions.is_home_closing = standby_moves == StandbyMoves::Allowed
                     && (register.exporter.is_some() || self.is_closing(register.route.home)?);
                 conditions.is_caller_closing = self.is_closing(caller)?;
+                conditions.is_same_fleet = standby_moves == StandbyMoves::Allowed
+                    && self.is_same_fleet(register.route.home, caller)?;
             }
             _ => {}
         }

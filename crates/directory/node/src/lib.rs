@@ -9,6 +9,7 @@ mod clock;
 mod config;
 mod connections;
 mod device_connections;
+mod fleets;
 mod history_check;
 mod impairment;
 mod key_replacement;

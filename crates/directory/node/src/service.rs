@@ -137,6 +137,8 @@ impl Service {
             RecordDeviceList => record_device_list,
             ReadDeviceList => read_device_list,
             ReadRelay => read_relay,
+            JoinFleet => join_fleet,
+            ReadFleet => read_fleet,
             ListRelays => list_relays,
             ReadChanges => read_changes,
             CountAccounts => count_accounts,
@@ -548,7 +550,7 @@ impl Service {
             .map_err(convert_request_error)
     }
 
-    async fn open_reader(&self, consistency: Consistency) -> Result<Reader, ApiError> {
+    pub async fn open_reader(&self, consistency: Consistency) -> Result<Reader, ApiError> {
         match consistency {
             Consistency::Stale => self.check_caught_up()?,
             Consistency::Linearizable => self.confirm_leadership().await?,

@@ -9,8 +9,8 @@ use tokio::time::{Instant, sleep, timeout_at};
 use vireo_core::{Input, RequestId};
 use vireo_protocol::{
     AccountId, AccountRequest, ApiError, DeviceId, EncryptedTagKey, Ephemeral, ErrorCode,
-    InitialSettings, KeyBundle, KeyQuery, MoveOrRecover, Placement, Receipt, RelayId, RelayInfo,
-    Report, Signed, Timestamp,
+    FleetRecord, InitialSettings, KeyBundle, KeyQuery, MoveOrRecover, Placement, Receipt, RelayId,
+    RelayInfo, Report, Signed, Timestamp,
 };
 use vireo_transport::LINK_MONITOR;
 
@@ -73,6 +73,18 @@ impl Backend for Relay {
 
     fn get_invites(&self) -> Result<Arc<Invites>, ApiError> {
         Ok(self.get_leader()?.invites.clone())
+    }
+
+    fn redeem_invite<'a>(
+        &'a self,
+        code: &'a str,
+        account: AccountId,
+    ) -> BoxFuture<'a, Result<(), ApiError>> {
+        Box::pin(self.redeem_own_or_fleet_invite(code, account))
+    }
+
+    fn get_fleet(&self) -> Option<Signed<FleetRecord>> {
+        self.fleet.get_record()
     }
 
     fn send_request(

@@ -34,6 +34,8 @@ pub struct RelayConfig {
     pub key_file: PathBuf,
     /// The federation's public file.
     pub federation_file: PathBuf,
+    /// The signed record of the fleet, if the relay is a cell. The fleet's agent writes it.
+    pub fleet_file: Option<PathBuf>,
     /// Links to other relays.
     pub peers: PeersConfig,
     /// The listener for devices.
@@ -79,6 +81,7 @@ impl RelayConfig {
         {
             resolve_path(path, file_path);
         }
+        config.fleet_file.iter_mut().for_each(|file_path| resolve_path(path, file_path));
         config.api.resolve_paths(path);
         config.rate_limits.apply_open_defaults(&config.admission);
         validate_address("peers.address", &config.peers.address)

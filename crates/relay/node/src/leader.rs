@@ -90,6 +90,7 @@ impl Leader {
         tasks.spawn(leader.bind_task(leader.clone().report_peer_receipts()));
         tasks.spawn(leader.bind_task(leader.clone().sample_statistics()));
         tasks.spawn(leader.bind_task(leader.relay.clone().maintain_descriptor()));
+        tasks.spawn(leader.bind_task(leader.relay.clone().maintain_fleet_membership()));
         tasks.spawn(leader.bind_task(leader.relay.clone().close_stalled_sessions()));
         tasks.spawn(leader.bind_task(run_drain(leader.clone(), commit_queue.create_writer())));
         tasks.spawn(leader.bind_task(leader.clone().run_retention_passes()));

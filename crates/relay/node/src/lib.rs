@@ -15,6 +15,7 @@ mod directory_repair;
 pub mod drain;
 mod event_loop;
 mod federation_check;
+pub mod fleet;
 mod latency;
 mod leader;
 mod lease;

@@ -97,6 +97,7 @@ fn start_services(
     services.spawn(crate::replication::report_impairment(relay.clone()));
     let copies = relay.clone().maintain_route_copies();
     services.spawn(async { match copies.await {} });
+    services.spawn(relay.clone().follow_fleet_file());
     let first_lease = relay.clone().fetch_first_lease();
     services.spawn(async { match first_lease.await {} });
     let witness = relay.clone();
@@ -117,6 +118,7 @@ async fn serve_admin_api(
         .merge(crate::moderation::build_routes(relay.clone()))
         .merge(crate::settings::build_routes(relay.clone()))
         .merge(replication_routes)
+        .merge(crate::fleet::build_routes(relay.clone()))
         .merge(crate::mirror::build_routes(relay.clone()));
     let RelayConfig { admin, data_directory, .. } = &relay.config;
     crate::admin::serve(admin, data_directory, relay.clone(), registry, extra_routes).await

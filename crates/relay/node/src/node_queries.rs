@@ -63,6 +63,12 @@ impl Relay {
                 let admission = self.get_leader().map(|leader| leader.get_drain_admission(home));
                 answers.extend(admission.map(NodeAnswer::DrainAdmission));
             }
+            NodeQuery::RedeemInvite { code, account } if self.fleet.contains_cell(client) => {
+                if let Ok(leader) = self.get_serving_leader() {
+                    let result = leader.invites.redeem_code(&code, account).await;
+                    answers.push(NodeAnswer::Redemption(result));
+                }
+            }
             _ => {}
         }
         for answer in answers {

@@ -7,6 +7,7 @@ use crate::api::Sessions;
 use crate::directory_repair::EvidenceStore;
 use crate::drain::Drain;
 use crate::federation_check::check_federation;
+use crate::fleet::Membership;
 use crate::lease::Lease;
 use parking_lot::RwLock;
 use tokio::sync::Notify;
@@ -53,6 +54,7 @@ pub struct Relay {
     /// while its account's entry is unreadable, so each term must start with them.
     pub(crate) last_claims: RwLock<Vec<Signed<Route>>>,
     pub(crate) drain: Drain,
+    pub(crate) fleet: Membership,
     pub(crate) dialer: Dialer,
     pub(crate) routes: RouteCache,
     pub(crate) route_copies: RouteCopies,
@@ -123,6 +125,7 @@ impl Relay {
             ),
             last_claims: RwLock::default(),
             drain: Drain::default(),
+            fleet: Membership::load(&config, federation.id, key.to_id())?,
             dialer: Dialer::new(Identity::from_seed(&key.to_seed()), config.peers.to_dial_policy()),
             routes: RouteCache::new(core_count.min(SLOT_COUNT)),
             route_copies: RouteCopies::default(),

@@ -168,6 +168,8 @@ pub mod directory {
         AUDITED_NODES = Queues, *b"N";
         /// By the id of a revoked relay: the milliseconds until a declaration of its loss takes effect.
         PENDING_LOSSES = Queues, *b"L";
+        /// By relay id: the record with which it has joined a fleet.
+        FLEETS = Queues, *b"f";
         /// By account id.
         DEVICE_LISTS = Records, *b"y";
         /// By account id.

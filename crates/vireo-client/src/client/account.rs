@@ -1,13 +1,14 @@
 //! Creating, moving and configuring the account.
 
 use vireo_protocol::{
-    AccountInfo, ApiError, CommittedRoute, DeviceList, ErrorCode, PlacementStatus, Route,
+    AccountInfo, ApiError, CommittedRoute, DeviceList, ErrorCode, PlacementStatus, RelayId, Route,
     RouteRank, SecretKey,
 };
 
 use super::IncompleteProfile;
-use crate::discovery::{discover_destination, discover_federation, verify_route};
+use crate::discovery::{discover_destination, discover_federation, report_retries, verify_route};
 use crate::profile::properties::Location;
+use crate::session::RelayUrl;
 use crate::{Client, ClientOptions, Error, ProgressCallback, Result};
 
 const REGISTRATION_TIMEOUT: std::time::Duration = std::time::Duration::from_secs(30);
@@ -90,8 +91,20 @@ impl Client {
         self.context.fetch_account().await
     }
 
+    /// Gets, in one attempt, the URL by which users know `relay`: that of its fleet, if it is a cell.
+    pub async fn get_relay_url(&self, relay: RelayId) -> Result<String> {
+        let federation = &self.context.federation;
+        match federation.fetch_fleet(relay).await? {
+            Some(fleet) => Ok(fleet.record.url),
+            None => federation
+                .get_descriptor(relay)
+                .and_then(|descriptor| descriptor.client_urls.first().cloned())
+                .ok_or_else(|| Error::Unreachable(format!("no address of {relay} is known"))),
+        }
+    }
+
     /// Moves the account, with its messages, to the relay at `relay_url`. Once that relay has the
-    /// request, the move goes on without this device.
+    /// request, the move goes on without this device. A move to the account's own fleet changes nothing.
     pub async fn move_to(
         &self,
         relay_url: &str,
@@ -107,7 +120,9 @@ impl Client {
             info = context.fetch_account() => info?.route,
             Ok(Some(route)) = federation.look_up_route(context.account) => route,
         };
-        if current.home == destination {
+        if current.home == destination
+            || self.is_own_fleet(current.home, destination, relay_url, on_progress).await?
+        {
             return Ok(context.fetch_account().await?.route);
         }
         let placement = federation.sign_move(account_key, *current, destination);
@@ -115,6 +130,26 @@ impl Client {
         context.session.update_route(route);
         context.maintain_account().await?;
         Ok(route)
+    }
+
+    /// Returns whether `url`, at which `cell` has answered, is that of a fleet that includes `home`.
+    async fn is_own_fleet(
+        &self,
+        home: RelayId,
+        cell: RelayId,
+        url: &str,
+        on_progress: ProgressCallback<'_>,
+    ) -> Result<bool> {
+        let (federation, url) = (&self.context.federation, url.parse::<RelayUrl>()?);
+        let fetch_fleet = |relay| {
+            let request = move || federation.fetch_fleet(relay);
+            federation.options().retry_request(request, report_retries(on_progress))
+        };
+        let Some(fleet) = fetch_fleet(cell).await? else { return Ok(false) };
+        // Any fleet can list the home, so the home must confirm it.
+        Ok(fleet.url.parse::<RelayUrl>().is_ok_and(|fleet_url| fleet_url == url)
+            && fleet.cells.contains(&home)
+            && fetch_fleet(home).await?.is_some_and(|own| own.is_shared_with(home, &fleet, cell)))
     }
 }
 

@@ -14,7 +14,7 @@ use vireo_protocol::directory::{
 };
 use vireo_protocol::{
     AccountClosure, AccountId, CommittedRoute, DeviceList, FederationId, FederationInfo,
-    RelayDescriptor, RelayId, SecretKey, Signed, Timestamp, Verify,
+    FleetRecord, RelayDescriptor, RelayId, SecretKey, Signed, Timestamp, Verify,
 };
 use vireo_reliability::{RoundTripEstimator, StallTimer};
 
@@ -89,6 +89,20 @@ impl Federation {
         }
         self.add_directory_addresses(&info.federation.directory_addresses);
         self.add_descriptor(info.descriptor)
+    }
+
+    /// Asks `relay`, in one attempt, for the record of its fleet; `None` if it is not a cell.
+    pub async fn fetch_fleet(&self, relay: RelayId) -> Result<Option<Signed<FleetRecord>>> {
+        if self.get_descriptor(relay).is_none() {
+            self.refresh_descriptor(relay).await;
+        }
+        let descriptor = self.get_descriptor(relay);
+        if descriptor.is_none_or(|descriptor| !descriptor.protocol_versions.contains(&4)) {
+            return Ok(None);
+        }
+        let record = self.get_shared_connection(relay).send_request(call::get_fleet()).await?;
+        let result = record.map(|record| record.verify_for_cell(self.id(), relay)).transpose();
+        result.map_err(|error| Error::RelayMisbehaved(error.detail))
     }
 
     /// Asks `relay`, in one attempt, for the time on its clock.

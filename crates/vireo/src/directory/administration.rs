@@ -14,7 +14,7 @@ use vireo_protocol::directory::{
     Admission, AuditEntry, ReadAuditLog, ReadRepair, ReplaceMemberKey,
 };
 use vireo_protocol::mirror::{MirrorAddress, MirrorKind};
-use vireo_protocol::{FederationInfo, RelayId};
+use vireo_protocol::{FederationInfo, FleetRecord, RelayId, Signed, Verify};
 use vireo_replication::NotReady;
 use vireo_transport::DialPolicy;
 
@@ -138,6 +138,26 @@ impl Administrator {
             &json!({ "relay": relay, "admission": admission }),
             format_args!("{relay} is {admission}."),
         )
+    }
+
+    /// Skips the known relays, because a record can list any relay, also a revoked or closed one.
+    pub async fn admit_fleet(&self, path: &Path) -> Result<()> {
+        let record: Signed<FleetRecord> = vireo_config::load_toml(path)?;
+        let record = record.verify(self.client.get_federation().id).with_context(|| {
+            format!("{} was edited, or is for another federation", path.display())
+        })?;
+        let known = self.client.list_relays().await?;
+        for &cell in &record.cells {
+            if known.iter().all(|known| known.relay != cell) {
+                self.set_admission(cell, true).await?;
+            }
+        }
+        self.output.print_note(format_args!(
+            "The directory knows all {} cells of {}.",
+            record.cells.len(),
+            record.url
+        ));
+        Ok(())
     }
 
     pub async fn remove_node(&self, address: String) -> Result<()> {

@@ -36,6 +36,13 @@ pub(crate) enum Command {
     Log(NodeOption),
     /// Admit a relay to the federation, or reopen one that a drain has closed
     Admit(RelayOption),
+    /// Admit the cells of a fleet that have never been admitted
+    AdmitFleet {
+        /// The fleet-record.toml from the fleet's operator
+        file: PathBuf,
+        #[command(flatten)]
+        node: NodeOption,
+    },
     /// Withdraw a relay's admission, so that it gets no further lease
     Revoke(RelayOption),
     /// Move the accounts of a silent relay off its mirror now, without waiting for takeover_delay
@@ -128,6 +135,7 @@ pub(crate) async fn run_command(command: Command, context: &Context) -> Result<(
         Command::Admit(RelayOption { relay, node }) => {
             connect(node)?.set_admission(relay, true).await
         }
+        Command::AdmitFleet { file, node } => connect(node)?.admit_fleet(&file).await,
         Command::Revoke(RelayOption { relay, node }) => {
             connect(node)?.set_admission(relay, false).await
         }

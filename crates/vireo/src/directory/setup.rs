@@ -16,9 +16,10 @@ use vireo_config::{
 use vireo_directory::{DirectoryConfig, validate_duration};
 use vireo_protocol::{FederationInfo, SecretKey};
 use vireo_replication::{Bootstrap, request_bootstrap};
+use vireo_transport::select_interface;
 
 use crate::error::CodedError;
-use crate::node_files::{check_output_directory, select_interface};
+use crate::node_files::check_output_directory;
 use crate::output::Output;
 
 #[derive(clap::Args)]

@@ -34,14 +34,24 @@ pub(super) async fn run_checks(node: &Node) -> Result<()> {
     findings.extend(remote_findings?);
     for finding in &findings {
         let Finding { check, severity, detail, fix } = finding;
-        let severity = format!("{severity:?}").to_uppercase();
-        let fix = fix.as_ref().map(|fix| format!("\n{:22}Fix: {fix}", "")).unwrap_or_default();
-        node.output.print_result(finding, format_args!("{severity:8}{check:14}{detail}{fix}"))?;
+        node.output
+            .print_result(finding, format_finding(*severity, check, detail, fix.as_deref()))?;
     }
     let error_count = findings.iter().filter(|finding| finding.severity == Severity::Error).count();
     let detail = format!("{error_count} of {} checks failed", findings.len());
     ensure!(error_count == 0, CodedError::new("checks_failed", detail));
     Ok(())
+}
+
+pub(crate) fn format_finding(
+    severity: Severity,
+    check: &str,
+    detail: &str,
+    fix: Option<&str>,
+) -> String {
+    let severity = format!("{severity:?}").to_uppercase();
+    let fix = fix.map(|fix| format!("\n{:22}Fix: {fix}", "")).unwrap_or_default();
+    format!("{severity:8}{check:14}{detail}{fix}")
 }
 
 /// Runs the checks that contact other machines, and can therefore take seconds.
@@ -80,16 +90,16 @@ pub(super) struct Finding {
     fix: Option<String>,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, serde::Deserialize)]
 #[serde(rename_all = "snake_case")]
-pub(super) enum Severity {
+pub(crate) enum Severity {
     Ok,
     Warning,
     Error,
 }
 
 impl Severity {
-    pub(super) fn from_conditions(is_warning: bool, is_error: bool) -> Self {
+    pub(crate) fn from_conditions(is_warning: bool, is_error: bool) -> Self {
         match (is_warning, is_error) {
             (_, true) => Self::Error,
             (true, false) => Self::Warning,

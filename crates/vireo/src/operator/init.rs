@@ -11,10 +11,10 @@ use vireo_config::{
 };
 use vireo_protocol::{RelayId, SecretKey};
 use vireo_relay::api::{AcmeConfig, CertificateFiles, TlsConfig, parse_base_url};
-use vireo_transport::is_private_address;
+use vireo_transport::select_interface;
 
 use crate::error::CodedError;
-use crate::node_files::{check_output_directory, select_interface};
+use crate::node_files::{check_output_directory, is_private_host};
 use crate::output::Output;
 
 #[derive(clap::Args)]
@@ -105,7 +105,7 @@ fn format_config(options: &Options) -> Result<String> {
         CodedError::new("usage", detail)
     );
     // Relays at private addresses could register accounts, but never exchange a message.
-    let is_private = host.trim_matches(['[', ']']).parse().is_ok_and(is_private_address);
+    let is_private = is_private_host(host);
     let detail = format!(
         "--url has the private or loopback address {host}, which relays do not dial by default; \
          add --allow-private-addresses on every relay of a private federation"

@@ -4,7 +4,7 @@ use std::num::NonZeroU32;
 use std::time::Duration;
 
 use anyhow::Result;
-use vireo_protocol::Timestamp;
+use vireo_protocol::{FleetRecord, Signed, Timestamp};
 use vireo_relay::api::{CreatedInvite, Invite, InviteOptions};
 
 use super::node::Node;
@@ -44,9 +44,21 @@ pub(super) async fn run_command(node: &Node, command: Command) -> Result<()> {
             };
             let created: CreatedInvite = node.post("/invites", &options).await?;
             node.output.print_result(&created, &created.code)?;
+            let fleet = node
+                .config
+                .fleet_file
+                .as_deref()
+                .map(vireo_config::load_toml::<Signed<FleetRecord>>);
+            let url = match fleet
+                .and_then(Result::ok)
+                .filter(|fleet| fleet.cells.first() == Some(&status.relay))
+            {
+                Some(fleet) => fleet.record.url,
+                None => format!("{}#{}", status.url, status.relay),
+            };
             node.output.print_note(format_args!(
-                "The code is shown only once. To register with it:\n  vireo account create --relay '{}#{}' --invite {}",
-                status.url, status.relay, created.code
+                "The code is shown only once. To register with it:\n  vireo account create --relay '{url}' --invite {}",
+                created.code
             ));
             Ok(())
         }

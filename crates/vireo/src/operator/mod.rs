@@ -5,7 +5,7 @@ mod backup;
 mod data_directory;
 mod decommission;
 pub(crate) mod dependents;
-mod doctor;
+pub(crate) mod doctor;
 mod drain;
 pub(crate) mod health;
 mod init;
@@ -15,7 +15,7 @@ mod moderation;
 mod node;
 mod queue;
 mod replication;
-mod table;
+pub(crate) mod table;
 
 use std::path::PathBuf;
 

@@ -5,6 +5,7 @@ use std::time::{Duration, UNIX_EPOCH};
 use anyhow::{Result, bail};
 use serde_json::json;
 use vireo_core::{AccountState, AccountSummary};
+use vireo_protocol::directory::ReadFleet;
 use vireo_protocol::{AccountId, RelayId, Timestamp};
 use vireo_relay::moderation::{
     Decision, DecisionRequest, ReportQuery, Rule, SenderLimits, SenderOrder, SenderQuery,
@@ -55,6 +56,9 @@ pub(crate) enum Command {
         /// The id of the account or the relay
         #[arg(value_parser = parse_block)]
         id: Rule,
+        /// Also block the other current cells of the relay's fleet
+        #[arg(long)]
+        fleet: bool,
         /// A note for `restrictions`
         #[arg(long, default_value = "", hide_default_value = true, value_name = "TEXT")]
         reason: String,
@@ -64,6 +68,9 @@ pub(crate) enum Command {
         /// The id of the account or the relay
         #[arg(value_parser = parse_block)]
         id: Rule,
+        /// Also unblock the other current cells of the relay's fleet
+        #[arg(long)]
+        fleet: bool,
     },
     /// Give an account lower or higher limits than the relay's
     #[command(group = clap::ArgGroup::new("change").required(true).multiple(true))]
@@ -122,8 +129,18 @@ pub(super) async fn run_command(node: &Node, command: Command) -> Result<()> {
         Command::Unsuspend { account } => {
             remove_rule(node, Rule::Suspend { account, cancels_queue: false }).await
         }
-        Command::Block { id, reason } => add_rule(node, id, reason).await,
-        Command::Unblock { id } => remove_rule(node, id).await,
+        Command::Block { id, fleet, reason } => {
+            for rule in expand_block(node, id, fleet).await? {
+                add_rule(node, rule, reason.clone()).await?;
+            }
+            Ok(())
+        }
+        Command::Unblock { id, fleet } => {
+            for rule in expand_block(node, id, fleet).await? {
+                remove_rule(node, rule).await?;
+            }
+            Ok(())
+        }
         Command::Limit { account, messages_per_hour, new_recipients_per_hour, reset, reason } => {
             let limits = SenderLimits { messages_per_hour, new_recipients_per_hour };
             let rule = Rule::Limit { account, limits };
@@ -150,6 +167,29 @@ fn parse_block(text: &str) -> Result<Rule, String> {
             text.parse::<AccountId>().map(Rule::BlockAccount).map_err(|error| error.to_string())
         }
     }
+}
+
+/// A record can list any relay, so only those that have joined the same fleet count as its cells.
+async fn expand_block(node: &Node, rule: Rule, includes_fleet: bool) -> Result<Vec<Rule>> {
+    let relay = match rule {
+        _ if !includes_fleet => return Ok(vec![rule]),
+        Rule::BlockRelay(relay) => relay,
+        _ => bail!(CodedError::new("usage", "--fleet needs the id of a relay")),
+    };
+    let (directory, _) = super::decommission::create_directory_client(&node.config)?;
+    // A directory of release ae6e30d refuses an unknown request only inside a checked one.
+    let directory = directory.with_witness(Default::default());
+    let Some(record) = directory.execute_request(ReadFleet(relay)).await? else {
+        bail!(CodedError::new(
+            "not_found",
+            format!("{relay} is not a cell of a fleet; nothing was changed")
+        ));
+    };
+    let reads = record.cells.iter().map(|&cell| directory.execute_request(ReadFleet(cell)));
+    let cells = record.cells.iter().zip(futures_util::future::try_join_all(reads).await?);
+    let members =
+        cells.filter(|(_, own)| own.as_ref().is_some_and(|own| own.fleet == record.fleet));
+    Ok(members.map(|(&cell, _)| Rule::BlockRelay(cell)).collect())
 }
 
 async fn add_rule(node: &Node, rule: Rule, reason: String) -> Result<()> {

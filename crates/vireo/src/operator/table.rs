@@ -8,7 +8,7 @@ use serde::Serialize;
 use crate::output::{Output, escape_text};
 
 /// Prints `items`, or the note `empty_note` if there is none.
-pub(super) fn print_table<T: Serialize>(
+pub(crate) fn print_table<T: Serialize>(
     output: Output,
     items: &[T],
     empty_note: &str,
@@ -27,7 +27,7 @@ pub(super) fn print_table<T: Serialize>(
 }
 
 /// Each row stays on one line, whatever its cells contain.
-pub(super) fn format_table(rows: impl IntoIterator<Item = Vec<String>>) -> String {
+pub(crate) fn format_table(rows: impl IntoIterator<Item = Vec<String>>) -> String {
     let escape_cell = |cell: String| escape_text(&cell.replace(['\n', '\t'], " "));
     let mut table = comfy_table::Table::new();
     table.load_style(comfy_table::presets::NOTHING);
@@ -39,14 +39,14 @@ pub(super) fn format_table(rows: impl IntoIterator<Item = Vec<String>>) -> Strin
 }
 
 /// Formats a duration with its two largest units.
-pub(super) fn format_milliseconds(milliseconds: Option<u64>) -> String {
+pub(crate) fn format_milliseconds(milliseconds: Option<u64>) -> String {
     format_optional(milliseconds.map(|milliseconds| {
         let text = humantime::format_duration(Duration::from_secs(milliseconds / 1000)).to_string();
         text.split(' ').take(2).collect::<Vec<_>>().join(" ")
     }))
 }
 
-pub(super) fn format_optional(value: Option<impl ToString>) -> String {
+pub(crate) fn format_optional(value: Option<impl ToString>) -> String {
     value.map_or_else(|| "-".into(), |value| value.to_string())
 }
 

@@ -86,13 +86,13 @@ pub(super) async fn run_command(group: Group<Command>, invocation: &Invocation) 
                 .wait_long_for("the move", client.move_to(&to, invite, &on_progress))
                 .await?;
             let info = invocation.wait_for("the new home", client.get_account()).await?;
-            return print_account(invocation, &AccountInfo { route, ..info });
+            return print_account(invocation, client, &AccountInfo { route, ..info }).await;
         }
         Command::Recover { destination: Destination { to, invite }, key_file: None, .. } => {
             let client = invocation.open_client().await?;
             wait_for_recovery(invocation, client.recover_at(&to, invite, &on_progress)).await?;
             let info = invocation.wait_for("the new home", client.get_account()).await?;
-            return print_recovery(invocation, &info);
+            return print_recovery(invocation, client, &info).await;
         }
         Command::Recover {
             destination: Destination { to, invite },
@@ -136,8 +136,9 @@ pub(super) async fn run_command(group: Group<Command>, invocation: &Invocation) 
 }
 
 pub(super) async fn show_account(invocation: &Invocation, client: Client) -> Result<()> {
-    let info = invocation.wait_for("the home", invocation.set_client(client).get_account()).await?;
-    print_account(invocation, &info)
+    let client = invocation.set_client(client);
+    let info = invocation.wait_for("the home", client.get_account()).await?;
+    print_account(invocation, client, &info).await
 }
 
 async fn wait_for_recovery<T>(
@@ -152,13 +153,17 @@ async fn wait_for_recovery<T>(
     }
 }
 
-fn print_account(invocation: &Invocation, info: &AccountInfo) -> Result<()> {
-    let (value, text) = describe_account(info);
+async fn print_account(invocation: &Invocation, client: &Client, info: &AccountInfo) -> Result<()> {
+    let (value, text) = describe_account(client, info).await;
     invocation.output.print_result(&value, text)
 }
 
-fn print_recovery(invocation: &Invocation, info: &AccountInfo) -> Result<()> {
-    let (mut value, mut text) = describe_account(info);
+async fn print_recovery(
+    invocation: &Invocation,
+    client: &Client,
+    info: &AccountInfo,
+) -> Result<()> {
+    let (mut value, mut text) = describe_account(client, info).await;
     let devices: Vec<_> = info.devices.iter_active().map(|device| device.id).collect();
     value["devices"] = json!(devices);
     text.extend(devices.iter().map(|device| format!("\ndevice         {device}")));
@@ -169,19 +174,26 @@ fn print_recovery(invocation: &Invocation, info: &AccountInfo) -> Result<()> {
     Ok(())
 }
 
-fn describe_account(AccountInfo { route, closed, .. }: &AccountInfo) -> (Value, String) {
+async fn describe_account(
+    client: &Client,
+    AccountInfo { route, closed, .. }: &AccountInfo,
+) -> (Value, String) {
+    // The command has taken effect, so it must not fail for this.
+    let home_url = client.get_relay_url(route.home).await.ok();
     let value = json!({
         "account": route.account,
         "home": route.home,
+        "home_url": home_url,
         "route_version": route.version,
         "hop_count": route.rank().hop_count,
         "incarnation": route.incarnation,
         "closed": closed,
     });
     let text = format!(
-        "account        {}\nhome           {}\nroute version  {}\nstate          {}",
+        "account        {}\nhome           {}\nhome URL       {}\nroute version  {}\nstate          {}",
         route.account,
         route.home,
+        home_url.as_deref().unwrap_or("unknown").escape_debug(),
         route.rank(),
         if *closed { "closed" } else { "open" }
     );

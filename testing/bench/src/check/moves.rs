@@ -5,21 +5,35 @@ use vireo_protocol::{ErrorCode, RouteRank};
 use super::{Environment, Invariant, Run, Violations};
 use crate::records::{MoveOrigin, MoveRecord, Records};
 use crate::schedule::{AccountIndex, Schedule};
+use crate::workload::FaultKind;
 
 /// The first hop under the standby policy that an account signs at its registration.
 const DRAINED_RANK: RouteRank = RouteRank { version: 1, hop_count: 1 };
 
 /// Returns a move for each account of a decommissioned relay that the audit found at one of its
-/// preferred homes. Any other change of home has no record, and so violates invariant 6.
+/// preferred homes, and for each movable one that it found at a cell after a rebalance. Any other change of home has no record, and so violates invariant 6.
 pub fn list_drain_moves(schedule: &Schedule, records: &Records) -> Vec<MoveRecord> {
     let environment = Environment::new(schedule, &[]);
+    let faults = schedule.workload.schedule_faults();
+    let rebalances = faults.iter().filter(|fault| fault.entry.kind == FaultKind::Rebalance);
     let describe_move = |account| {
-        let fault = environment.find_decommission(account)?;
+        let is_movable = schedule.is_movable_in_fleet(account);
+        let fault = match is_movable {
+            true => rebalances.clone().min_by_key(|fault| fault.start)?,
+            false => environment.find_decommission(account)?,
+        };
         // An audit that has given a relay up may have read any subset of the devices.
         let mut devices = schedule.population.get_devices(account);
         let read = devices.find_map(|device| records.devices.get(&device)?.audit)?;
-        let is_allowed = read.route_rank == DRAINED_RANK
-            && schedule.choose_standby_relays(account).contains(&read.home);
+        let is_allowed = if is_movable {
+            let last_rank =
+                RouteRank { hop_count: rebalances.clone().count() as u16, ..DRAINED_RANK };
+            (DRAINED_RANK..=last_rank).contains(&read.route_rank)
+                && read.home >= schedule.workload.get_peer_count()
+        } else {
+            read.route_rank == DRAINED_RANK
+                && schedule.choose_standby_relays(account).contains(&read.home)
+        };
         is_allowed.then_some(MoveRecord {
             account,
             destination: read.home,

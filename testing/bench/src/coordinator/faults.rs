@@ -5,6 +5,7 @@ use std::time::Duration;
 use anyhow::{Context, Result};
 use futures_util::future::join_all;
 use serde::Serialize;
+use tokio::sync::Mutex;
 use tokio_util::sync::CancellationToken;
 use vireo_faults::{Fault, Target, Testbed};
 
@@ -37,12 +38,22 @@ pub async fn run_faults(
     drain_ended: &CancellationToken,
 ) -> Vec<FaultReport> {
     let mirrors = MirrorTracker::new(workload, testbed.cluster());
-    let runner = FaultRunner { testbed, mirrors, clock, drain_ended };
+    let runner = FaultRunner {
+        workload,
+        testbed,
+        mirrors,
+        clock,
+        drain_ended,
+        fleet_lock: Mutex::default(),
+    };
     let faults = workload.schedule_faults().into_iter().filter(|fault| !fault.entry.manual);
     join_all(faults.enumerate().map(|(index, fault)| runner.run_fault(fault, index))).await
 }
 
 struct FaultRunner<'a> {
+    workload: &'a Workload,
+    /// Each fault on the fleet waits for the end of the previous one.
+    fleet_lock: Mutex<()>,
     testbed: &'a Testbed,
     mirrors: MirrorTracker<'a>,
     clock: Clock,
@@ -72,7 +83,12 @@ impl FaultRunner<'_> {
         snapshot_id: usize,
         report: &mut FaultReport,
     ) -> Result<()> {
-        let Self { testbed, mirrors, clock, drain_ended } = self;
+        let Self { workload, testbed, mirrors, clock, drain_ended, fleet_lock } = self;
+        if let Some(fleet) = testbed.cluster().fleet().filter(|_| fault.entry.kind.is_for_fleet()) {
+            clock.sleep_until(fault.start).await;
+            let _guard = fleet_lock.lock().await;
+            return super::fleet::apply_fleet_fault(workload, fleet, fault, *clock, report).await;
+        }
         let snapshot_age = fault.entry.snapshot_age_s.map(from_seconds);
         let find_nodes = async {
             clock.sleep_until(fault.start - snapshot_age.unwrap_or_default()).await;
@@ -139,6 +155,7 @@ impl FaultRunner<'_> {
             (FaultTarget::Directory, node) => {
                 vec![node.map_or(Target::Directory, Target::DirectoryNode)]
             }
+            (FaultTarget::Fleet, _) => Vec::new(),
             (FaultTarget::DirectoryLeader, _) => vec![Target::DirectoryLeader],
             (target @ (FaultTarget::Mirror | FaultTarget::RelayAndMirror), _) => {
                 let mut targets = Vec::new();
@@ -186,5 +203,10 @@ pub fn convert_fault(fault: &ScheduledFault<'_>, snapshot_id: usize) -> Fault {
         FaultKind::DiskRollback => Fault::DiskRollback { snapshot_id },
         FaultKind::MirrorPartition => Fault::MirrorPartition,
         FaultKind::Destruction => Fault::Destruction,
+        // Like a killed process, these need neither the proxy nor the preloaded library.
+        FaultKind::MachineAddition
+        | FaultKind::MachineRemoval
+        | FaultKind::MachineLoss
+        | FaultKind::Rebalance => Fault::ProcessKill,
     }
 }

@@ -2,6 +2,7 @@
 
 mod counters;
 mod faults;
+mod fleet;
 mod mirrors;
 mod monitor;
 mod shards;
@@ -208,7 +209,7 @@ impl Coordinator<'_> {
         self.wait_for_empty_outboxes().await?;
         let cluster = self.testbed.cluster();
         cluster.wait_until_mirrored().await?;
-        let relays = cluster.relays().iter().map(|relay| relay.id).collect();
+        let relays = cluster.list_homes().map(|(id, _)| id).collect();
         self.log_phase(&format!("registering {} accounts", self.workload.accounts.count));
         let setup_time = vireo_protocol::Timestamp::now();
         self.run_step(

@@ -69,9 +69,9 @@ pub async fn monitor_nodes(
     drain_ended: &CancellationToken,
 ) -> Vec<NodeReport> {
     let directory_nodes = cluster.directory_nodes().iter().map(|node| (node, None));
-    let relays = cluster.relays().iter().enumerate();
+    let relays = cluster.list_homes().enumerate();
     let relay_nodes =
-        relays.flat_map(|(index, relay)| relay.nodes.iter().map(move |node| (node, Some(index))));
+        relays.flat_map(|(index, (_, nodes))| nodes.iter().map(move |node| (node, Some(index))));
     let mirrors = cluster.relays().iter().flat_map(|relay| &relay.standalone_mirrors);
     let nodes = directory_nodes.chain(relay_nodes).map(|(node, relay)| (node, relay, false));
     let nodes = nodes.chain(mirrors.map(|mirror| (&mirror.node, None, true)));
@@ -106,9 +106,9 @@ pub async fn are_outboxes_empty(cluster: &Cluster, exists: impl Fn(usize) -> boo
         true => node.fetch_metrics().await.ok().map(|metrics| metrics.sum(OUTBOX_METRIC) as u64),
         false => None,
     };
-    let relays = cluster.relays().iter().enumerate().filter(|&(index, _)| exists(index));
+    let relays = cluster.list_homes().enumerate().filter(|&(index, _)| exists(index));
     let lengths =
-        join_all(relays.map(|(_, relay)| join_all(relay.nodes.iter().map(read_length)))).await;
+        join_all(relays.map(|(_, (_, nodes))| join_all(nodes.iter().map(read_length)))).await;
     lengths.into_iter().all(|node_lengths| node_lengths.into_iter().flatten().max() == Some(0))
 }
 

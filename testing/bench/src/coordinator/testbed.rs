@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use sha2::{Digest, Sha256};
-use vireo_cluster::{ClusterSpec, Placement};
+use vireo_cluster::{ClusterSpec, FleetSpec, Placement};
 use vireo_faults::{NetworkSpec, ProxyPlacement, ResourceLimits, Testbed, TestbedSpec};
 
 use super::faults::convert_fault;
@@ -34,7 +34,18 @@ pub async fn start_testbed(
         "{} does not exist; run `cargo build --release` or pass --vireo-binary",
         binary.display()
     );
-    let mut cluster = ClusterSpec::new(binary, directory, workload.relays.count);
+    let mut cluster = ClusterSpec::new(binary, directory, workload.get_peer_count());
+    cluster.peer_binary = arguments.peer_binary.clone();
+    cluster.fleet = workload.fleet.as_ref().map(|fleet| FleetSpec {
+        machine_count: fleet.machine_count,
+        spare_machine_count: fleet.spare_machine_count,
+        cell_count: fleet.cell_count,
+        config_overrides: fleet.config.clone(),
+    });
+    ensure!(
+        cluster.fleet.is_none() || arguments.hosts.is_empty(),
+        "[fleet] does not support --hosts"
+    );
     cluster.delivery_window = Duration::from_secs_f64(workload.relays.delivery_window_s);
     cluster.directory_voter_count = workload.directory.voter_count;
     cluster.directory_read_replica_count = workload.directory.read_replica_count;

@@ -170,6 +170,15 @@ impl Schedule {
         self.get_cohort(account).is_some_and(|cohort| cohort.standby_relay_range.is_some())
     }
 
+    /// Returns whether `account` signs a standby policy that lets it hop between the fleet's cells.
+    pub fn is_movable_in_fleet(&self, account: AccountIndex) -> bool {
+        let population = &self.population;
+        self.workload.is_movable_in_fleet(
+            population.get_cohort_index(account),
+            population.get_initial_home(account),
+        )
+    }
+
     /// Returns the preferred homes in the standby policy of `account`.
     pub fn choose_standby_relays(&self, account: AccountIndex) -> Vec<usize> {
         let Some(range) = self.get_cohort(account).and_then(|cohort| cohort.standby_relay_range)

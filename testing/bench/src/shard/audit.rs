@@ -286,5 +286,6 @@ impl Audit<'_> {
         !self.environment.get_moves(account).is_empty()
             || self.environment.find_decommission(account).is_some()
             || self.driver.schedule.has_standby_policy(account)
+            || self.driver.schedule.is_movable_in_fleet(account)
     }
 }

@@ -129,10 +129,11 @@ async fn register_account(
     let placement = federation.sign_initial_placement(&account_key, route, devices);
     federation.place_account(placement, None, drop).await?;
     let mut requests = choose_settings(driver, account, push_address);
-    if schedule.has_standby_policy(account) {
+    let any_relay = schedule.is_movable_in_fleet(account);
+    if any_relay || schedule.has_standby_policy(account) {
         let relays = schedule.choose_standby_relays(account).into_iter();
         let preferred_homes = relays.map(|relay| identities.relays[relay]).collect();
-        let preferences = StandbyPreferences { preferred_homes, any_relay: false };
+        let preferences = StandbyPreferences { preferred_homes, any_relay };
         let policy = StandbyPolicy::sign(&account_key, federation.id(), route, &preferences);
         requests.push(AccountRequest::SetStandbyPolicy(policy));
     }

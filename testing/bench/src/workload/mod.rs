@@ -1,6 +1,7 @@
 //! The workload file. `docs/workload-format.md` defines every field.
 
 mod faults;
+mod fleet;
 mod schema;
 #[cfg(test)]
 pub mod tests;

@@ -18,6 +18,7 @@ pub struct Workload {
     pub duration_s: f64,
     pub drain_timeout_s: f64,
     pub relays: Relays,
+    pub fleet: Option<Fleet>,
     pub aging: Option<Preload>,
     #[serde(default)]
     pub directory: Directory,
@@ -58,6 +59,19 @@ pub struct Relays {
     #[serde(default)]
     pub replica_counts: Vec<usize>,
     pub standalone_mirror_core_count: Option<usize>,
+    #[serde(default)]
+    pub config: toml::Table,
+}
+
+/// `[fleet]`
+#[derive(Clone, Debug, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Fleet {
+    pub cell_count: usize,
+    pub machine_count: usize,
+    #[serde(default)]
+    pub spare_machine_count: usize,
+    pub movable_cohort: Option<String>,
     #[serde(default)]
     pub config: toml::Table,
 }
@@ -311,6 +325,7 @@ pub enum FaultTarget {
     DirectoryLeader,
     Mirror,
     RelayAndMirror,
+    Fleet,
 }
 
 /// `kind` of a fault.
@@ -335,6 +350,10 @@ pub enum FaultKind {
     DiskRollback,
     MirrorPartition,
     Destruction,
+    MachineAddition,
+    MachineRemoval,
+    MachineLoss,
+    Rebalance,
 }
 
 /// `[[criteria]]`

@@ -54,6 +54,7 @@ pub fn validate_workload(workload: &Workload) -> Result<()> {
     }
     check_value("the number of cohorts", workload.cohorts.len(), 0..=usize::from(u8::MAX))?;
     validate_entries(workload, "cohorts", &workload.cohorts, |entry| &entry.name, validate_cohort)?;
+    fleet::validate_fleet(workload).context("[fleet]")?;
     validate_entries(workload, "streams", &workload.streams, |entry| &entry.name, validate_stream)?;
     validate_entries(workload, "moves", &workload.moves, |entry| &entry.name, validate_move)?;
     validate_entries(
@@ -221,8 +222,11 @@ fn validate_device_event(workload: &Workload, event: &DeviceEvent) -> Result<()>
 fn validate_fault(workload: &Workload, fault: &Fault) -> Result<()> {
     ensure!(
         fault.relay_range.is_some()
-            != matches!(fault.target, FaultTarget::Directory | FaultTarget::DirectoryLeader),
-        "relay_range is required for a relay target and not allowed for a directory target"
+            != matches!(
+                fault.target,
+                FaultTarget::Directory | FaultTarget::DirectoryLeader | FaultTarget::Fleet
+            ),
+        "relay_range is required for a relay target and not allowed for a directory target or the fleet"
     );
     ensure!(
         fault.node_index.is_none()
@@ -250,6 +254,7 @@ fn validate_fault(workload: &Workload, fault: &Fault) -> Result<()> {
     if fault.repeat_count > 1 {
         check_value("repeat_interval_s", fault.repeat_interval_s, fault.duration_s..=MAX_TIME_S)?;
     }
+    fleet::validate_fleet_fault(workload, fault)?;
     validate_fault_parameters(fault)
 }
 
@@ -314,7 +319,7 @@ fn validate_criterion(workload: &Workload, criterion: &Criterion) -> Result<()> 
     check_interval("interval_s", criterion.interval_s.unwrap_or_default())
 }
 
-fn check_value<T: PartialOrd + Debug>(
+pub(super) fn check_value<T: PartialOrd + Debug>(
     key: &str,
     value: T,
     bounds: impl RangeBounds<T> + Debug,
@@ -363,7 +368,7 @@ fn check_relay_range(workload: &Workload, key: &str, range: Option<[i64; 2]>) ->
     Ok(())
 }
 
-fn check_cohort(workload: &Workload, key: &str, name: &str) -> Result<()> {
+pub(super) fn check_cohort(workload: &Workload, key: &str, name: &str) -> Result<()> {
     check_name(
         key,
         name,

@@ -6,6 +6,7 @@ use vireo_core::Output;
 use vireo_protocol::{AccountId, ApiError, ErrorCode, PeerMessage, Register, RelayId, RouteRank};
 
 use super::{CheckResult, ensure};
+use crate::directory::Registers;
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
 pub struct StandbyChecker {
@@ -24,14 +25,26 @@ impl StandbyChecker {
         &self,
         previous: Option<Register>,
         next: Option<Register>,
-        closing_relays: &BTreeSet<RelayId>,
+        Registers { closing_relays, fleets, .. }: &Registers,
     ) -> CheckResult {
         let (Some(previous), Some(next)) = (previous, next) else { return Ok(()) };
         let (source, route) = (previous.route.home, next.route.route);
         if route == *previous.route || !route.standby {
             return Ok(());
         }
-        ensure!(closing_relays.contains(&source), AccountControl, "{route:?} left an open relay");
+        let find_fleet = |relay, other| {
+            fleets
+                .get(&relay)
+                .filter(|record| record.cells.contains(&other))
+                .map(|record| record.fleet)
+        };
+        let fleet = find_fleet(source, route.home).filter(|_| route.hop.is_some());
+        ensure!(
+            closing_relays.contains(&source)
+                || (fleet.is_some() && fleet == find_fleet(route.home, source)),
+            AccountControl,
+            "{route:?} left an open relay and its fleet"
+        );
         ensure!(
             !closing_relays.contains(&route.home),
             AccountControl,

@@ -67,6 +67,12 @@ pub struct Bounds {
     /// Relays that register as closing. They keep accepting offers.
     #[arg(long, default_value_t = 0)]
     pub closing_count: u8,
+    /// Starts with the first two relays as the cells of a fleet.
+    #[arg(long)]
+    pub fleet: bool,
+    /// Relays that present another fleet record, or whose record a restore of the directory loses.
+    #[arg(long, default_value_t = 0)]
+    pub fleet_change_count: u8,
     /// Makes the directory commit standby routes without one of its conditions.
     #[arg(long)]
     pub directory_mutant: Option<DirectoryMutant>,

@@ -6,8 +6,8 @@ use std::time::Duration;
 
 use vireo_core::{AdminQuery, Config, Input, Mutant, Output, Restriction};
 use vireo_protocol::{
-    AccountRequest, FlowId, FlowOperation, MessageKey, MessageStatus, PeerMessage,
-    RegisterOperation, Route, Submit,
+    AccountRequest, FleetId, FleetRecord, FlowId, FlowOperation, MessageKey, MessageStatus,
+    PeerMessage, RegisterOperation, Route, Submit,
 };
 
 use super::Bounds;
@@ -90,6 +90,10 @@ pub(super) enum Action {
     Close {
         relay: usize,
     },
+    JoinFleet {
+        relay: usize,
+        record: Option<FleetRecord>,
+    },
     Tick {
         relay: usize,
     },
@@ -155,6 +159,12 @@ impl State {
                 result.expect("a cached route violates nothing");
             }
         }
+        for relay in (0..ACCOUNT_COUNT).filter(|_| bounds.fleet) {
+            state
+                .registers
+                .fleets
+                .insert(create_relay_id(relay), create_fleet_record(0, 0..ACCOUNT_COUNT));
+        }
         state.registers.mutant = bounds.directory_mutant;
         state
     }
@@ -205,6 +215,14 @@ impl State {
             }
             if !self.registers.closing_relays.contains(&create_relay_id(relay)) {
                 add_action(remaining.closing_count, Action::Close { relay });
+            }
+            if remaining.fleet_change_count > 0 {
+                let all_relays = 0..self.nodes.len();
+                let records = [(0, all_relays.clone()), (0, relay..relay + 1), (1, all_relays)];
+                let records = records.map(|(fleet, cells)| Some(create_fleet_record(fleet, cells)));
+                for record in records.into_iter().chain([None]) {
+                    add_action(1, Action::JoinFleet { relay, record });
+                }
             }
             add_action(remaining.tick_count, Action::Tick { relay });
             add_action(remaining.fault_count, Action::Crash { relay });
@@ -327,6 +345,12 @@ impl State {
                 self.registers.closing_relays.insert(create_relay_id(relay));
                 Ok(())
             }
+            Action::JoinFleet { relay, record } => {
+                self.remaining.fleet_change_count -= 1;
+                self.registers.fleets.remove(&create_relay_id(relay));
+                self.registers.fleets.extend(record.map(|record| (create_relay_id(relay), record)));
+                Ok(())
+            }
             Action::Tick { relay } => {
                 self.remaining.tick_count -= 1;
                 self.change_node(relay, |node| {
@@ -351,11 +375,7 @@ impl State {
                 let previous = self.registers.get(operation.account());
                 let response = self.registers.execute_operation(create_relay_id(relay), &operation);
                 let next = self.registers.get(operation.account());
-                self.checkers.standby.check_transition(
-                    previous,
-                    next,
-                    &self.registers.closing_relays,
-                )?;
+                self.checkers.standby.check_transition(previous, next, &self.registers)?;
                 if let (RegisterOperation::CommitMove { release, .. }, Some(next)) =
                     (operation, next)
                 {
@@ -526,6 +546,11 @@ impl State {
             && (0..bounds.message_count)
                 .all(|index| get_status(index) == Some(MessageStatus::Delivered))
     }
+}
+
+fn create_fleet_record(fleet: u8, cells: std::ops::Range<usize>) -> FleetRecord {
+    let cells = cells.map(create_relay_id).collect();
+    FleetRecord { fleet: FleetId([fleet; 32]), version: 1, url: String::new(), cells }
 }
 
 /// Returns none unless `packet` is a `Deliver` with a `previous_key`.

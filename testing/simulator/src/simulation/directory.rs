@@ -81,7 +81,7 @@ impl Simulation {
         self.checkers.standby.check_transition(
             self.registers.get(account),
             register,
-            &self.registers.closing_relays,
+            &self.registers,
         )?;
         if let Some(register) = register {
             if self.registers.get_route(account) != Some(register.route.route) {

@@ -11,7 +11,7 @@ use super::{
 use crate::mirror::{MirrorOperation, MirrorOperationResult, MirrorRegister};
 use crate::takeover::*;
 use crate::{
-    AccountClosure, AccountId, CommittedRoute, DeviceList, Receipt, RegisterOperation,
+    AccountClosure, AccountId, CommittedRoute, DeviceList, FleetRecord, Receipt, RegisterOperation,
     RelayDescriptor, RelayId, Signed,
 };
 
@@ -120,6 +120,8 @@ define_requests! {
     AbortMoveTo -> OperationResult,
     ReadAuditLog -> Vec<AuditEntry>,
     FinishEarlyReport -> bool,
+    JoinFleet -> (),
+    ReadFleet -> Option<Signed<FleetRecord>>,
 }
 
 impl Request {
@@ -253,6 +255,15 @@ pub struct ApplyOperations(pub Vec<RegisterOperation>);
 /// From an admitted relay: stores its descriptor if the version is higher than the stored one.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct PublishDescriptor(pub Signed<RelayDescriptor>);
+
+/// From an admitted relay that the record lists: stores it as the relay's fleet, unless the stored
+/// one is of the same fleet and has the same or a higher version.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct JoinFleet(pub Signed<FleetRecord>);
+
+/// From any client: reads the record with which a relay has last joined a fleet.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ReadFleet(pub RelayId);
 
 /// From an admitted relay: renews its lease, and may replace its stored receipt.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

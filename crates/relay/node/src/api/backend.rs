@@ -4,9 +4,9 @@ use std::sync::Arc;
 
 use futures_util::future::BoxFuture;
 use vireo_protocol::{
-    AccountId, AccountRequest, ApiError, DeviceId, EncryptedTagKey, Ephemeral, InitialSettings,
-    KeyBundle, KeyQuery, MoveOrRecover, Placement, Receipt, RelayId, RelayInfo, Report, Signed,
-    Timestamp,
+    AccountId, AccountRequest, ApiError, DeviceId, EncryptedTagKey, Ephemeral, FleetRecord,
+    InitialSettings, KeyBundle, KeyQuery, MoveOrRecover, Placement, Receipt, RelayId, RelayInfo,
+    Report, Signed, Timestamp,
 };
 
 use crate::api::{Invites, Reply, Sessions};
@@ -37,6 +37,16 @@ pub trait Backend: Send + Sync + 'static {
 
     /// Returns the invites of the current leadership term.
     fn get_invites(&self) -> Result<Arc<Invites>, ApiError>;
+
+    /// Uses an invite code of this relay or of its fleet for `account`.
+    fn redeem_invite<'a>(
+        &'a self,
+        code: &'a str,
+        account: AccountId,
+    ) -> BoxFuture<'a, Result<(), ApiError>>;
+
+    /// Returns the record of the relay's fleet, if it is a cell.
+    fn get_fleet(&self) -> Option<Signed<FleetRecord>>;
 
     /// Queues a request of an authenticated device. Those for one account take effect in order.
     fn send_request(

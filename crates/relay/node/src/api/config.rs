@@ -9,6 +9,7 @@ use serde::{Deserialize, Deserializer, Serialize};
 use url::Url;
 use vireo_config::resolve_path;
 use vireo_protocol::RelayId;
+use vireo_transport::Balancers;
 
 /// The `[api]` section: where devices connect.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -25,22 +26,26 @@ pub struct ApiConfig {
     /// Maximum number of open connections. By default, the open-file limit less a reserve for
     /// storage and peer links.
     pub max_connections: Option<NonZeroU32>,
+    /// The TCP balancers, whose connections start with a PROXY protocol header.
+    #[serde(default)]
+    pub balancers: Balancers,
+    /// Replaces the certificate of `tls` for the names that it covers.
+    pub fleet_certificate: Option<CertificateFiles>,
 }
 
 impl ApiConfig {
     /// Creates a section with a self-signed certificate.
     pub fn new(listen: SocketAddr, url: String) -> Self {
-        Self { listen, url, tls: TlsConfig::default(), max_connections: None }
+        let (tls, max_connections, balancers, fleet_certificate) = Default::default();
+        Self { listen, url, tls, max_connections, balancers, fleet_certificate }
     }
 
     /// Makes the section's relative paths relative to the directory of `config_path`.
     pub fn resolve_paths(&mut self, config_path: &Path) {
+        self.fleet_certificate.iter_mut().for_each(|files| files.resolve_paths(config_path));
         match &mut self.tls {
             TlsConfig::SelfSigned | TlsConfig::Proxy => {}
-            TlsConfig::Files(files) => {
-                resolve_path(config_path, &mut files.certificate_file);
-                resolve_path(config_path, &mut files.private_key_file);
-            }
+            TlsConfig::Files(files) => files.resolve_paths(config_path),
             TlsConfig::Acme(acme) => resolve_path(config_path, &mut acme.cache_directory),
         }
     }
@@ -82,6 +87,14 @@ pub struct CertificateFiles {
     pub certificate_file: PathBuf,
     /// The certificate's private key.
     pub private_key_file: PathBuf,
+}
+
+impl CertificateFiles {
+    /// Makes the paths relative to the directory of `config_path`.
+    pub fn resolve_paths(&mut self, config_path: &Path) {
+        resolve_path(config_path, &mut self.certificate_file);
+        resolve_path(config_path, &mut self.private_key_file);
+    }
 }
 
 /// The `[api.tls.acme]` section.

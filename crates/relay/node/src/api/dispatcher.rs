@@ -335,6 +335,7 @@ async fn run_relay_request(
             Response::Account(service.move_or_recover(request, invite.as_deref()).await?)
         }
         Request::GetRelay(relay) => Response::Relays(vec![service.get_descriptor(relay).await?]),
+        Request::GetFleet => Response::Fleet(service.backend.get_fleet()),
         Request::SampleRelays => Response::Relays(service.sample_relays().await),
         Request::GetTagKey { device, relay } => {
             Response::TagKey(service.backend.get_tag_key(device, relay).await?)
@@ -366,7 +367,7 @@ fn estimate_response_bytes(request: &Request) -> usize {
         // A full device list has 66 KiB.
         Request::Account(AccountRequest::GetAccount) | Request::SampleRelays => 64 * 1024,
         // Less, so that a sender can query the members of a group concurrently.
-        Request::GetKeys(_) | Request::GetRelay(_) => 16 * 1024,
+        Request::GetKeys(_) | Request::GetRelay(_) | Request::GetFleet => 16 * 1024,
         Request::GetTagKey { .. } => 4096,
         _ => 256,
     }

@@ -31,7 +31,7 @@ use tokio_util::either::Either;
 use tokio_util::task::AbortOnDropHandle;
 use vireo_protocol::ErrorCode;
 use vireo_transport::threads::{follow_load, follow_task};
-use vireo_transport::{MonitoredStream, bind_tcp_listener};
+use vireo_transport::{Balancers, MonitoredStream, bind_tcp_listener, read_proxy_header};
 
 use crate::api::config::ApiConfig;
 use crate::api::handshakes::HandshakeQueue;
@@ -89,6 +89,7 @@ pub(crate) async fn accept_connections(
     router: Router,
     connection_limit: usize,
     get_address_limit: impl Fn() -> Option<NonZeroU32>,
+    balancers: Balancers,
     metrics: Arc<ApiMetrics>,
 ) {
     let permits = Arc::new(Semaphore::new(connection_limit));
@@ -108,28 +109,36 @@ pub(crate) async fn accept_connections(
         let Ok(permit) = unconstrained(permits.clone().acquire_owned()).await else { return };
         let (stream, address) = unconstrained(Listener::accept(&mut listener)).await;
         metrics.connections.inc();
-        let prefix = vireo_transport::get_prefix(address.ip());
-        let count = *address_counts.entry(prefix).and_modify(|count| *count += 1).or_insert(1);
         let (address_counts, metrics) = (address_counts.clone(), metrics.clone());
-        let permit = ConnectionPermit { _permit: permit, prefix, address_counts, metrics };
-        if get_address_limit().is_some_and(|limit| count > limit.get()) {
-            permit.metrics.count_refusal(ErrorCode::RateLimited);
+        let mut permit =
+            ConnectionPermit { _permit: permit, prefix: None, address_counts, metrics };
+        let (mut address, address_limit) = (address.ip(), get_address_limit());
+        let is_balancer = balancers.contains_address(address);
+        if !is_balancer && !permit.admit_address(address, address_limit) {
             continue;
         }
-        let (address, mut stream) = (address.ip(), MonitoredStream::new(stream));
+        let mut stream = MonitoredStream::new(stream);
         follow_task(&mut stream);
-        let client = Client {
-            address,
-            is_proxied: tls_config.is_none(),
-            protocol_version: vireo_protocol::MIN_PROTOCOL_VERSION,
-            permit: Arc::new(permit),
-        };
         let (tls_config, handshakes, router) =
             (tls_config.clone(), handshakes.clone(), router.clone());
+        let serve = async move {
+            if is_balancer {
+                let client = timeout(STALL_TIMEOUT, read_proxy_header(&mut stream)).await??;
+                address = client.unwrap_or(address);
+                if !permit.admit_address(address, address_limit) {
+                    return Ok(());
+                }
+            }
+            let client = Client {
+                address,
+                is_proxied: tls_config.is_none(),
+                protocol_version: vireo_protocol::MIN_PROTOCOL_VERSION,
+                permit: Arc::new(permit),
+            };
+            serve_connection(stream, client, tls_config, &handshakes, router).await
+        };
         tokio::spawn(follow_load(async move {
-            if let Err(error) =
-                serve_connection(stream, client, tls_config, &handshakes, router).await
-            {
+            if let Err(error) = serve.await {
                 tracing::debug!(%error, "client connection failed");
             }
         }));
@@ -220,17 +229,33 @@ fn get_forwarded_address(headers: &HeaderMap) -> Option<IpAddr> {
 
 struct ConnectionPermit {
     _permit: OwnedSemaphorePermit,
-    prefix: IpAddr,
+    /// The key in `address_counts`, once the client's address is known.
+    prefix: Option<IpAddr>,
     address_counts: Arc<DashMap<IpAddr, u32>>,
     metrics: Arc<ApiMetrics>,
 }
 
+impl ConnectionPermit {
+    /// Counts the connection for `address`, and returns whether that is within `limit`.
+    fn admit_address(&mut self, address: IpAddr, limit: Option<NonZeroU32>) -> bool {
+        let prefix = *self.prefix.insert(vireo_transport::get_prefix(address));
+        let count = *self.address_counts.entry(prefix).and_modify(|count| *count += 1).or_insert(1);
+        let is_admitted = limit.is_none_or(|limit| count <= limit.get());
+        if !is_admitted {
+            self.metrics.count_refusal(ErrorCode::RateLimited);
+        }
+        is_admitted
+    }
+}
+
 impl Drop for ConnectionPermit {
     fn drop(&mut self) {
-        self.address_counts.remove_if_mut(&self.prefix, |_, count| {
-            *count -= 1;
-            *count == 0
-        });
+        if let Some(prefix) = &self.prefix {
+            self.address_counts.remove_if_mut(prefix, |_, count| {
+                *count -= 1;
+                *count == 0
+            });
+        }
         self.metrics.connections.dec();
     }
 }

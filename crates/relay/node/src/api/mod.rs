@@ -50,6 +50,7 @@ pub(crate) use crate::api::rate_limit::RateLimits;
 pub use crate::api::reply::Reply;
 use crate::api::service::Service;
 pub use crate::api::sessions::Sessions;
+pub use crate::api::tls::load_certificate;
 pub(crate) use crate::api::tls::load_valid_certificate;
 use crate::settings::Settings;
 
@@ -83,6 +84,7 @@ pub async fn serve(options: ServerOptions, backend: Arc<dyn Backend>) -> anyhow:
         let limits = &settings.get_config().rate_limits;
         (limits.enabled && !is_proxied).then_some(limits.address_connections)
     };
+    let balancers = options.api.balancers.clone();
     let service = Arc::new(Service::new(options, backend)?);
     tasks.spawn(wake_ups::send_wake_ups(service.clone()));
     tasks.spawn(remove_idle_rate_limits(service.clone()));
@@ -93,6 +95,7 @@ pub async fn serve(options: ServerOptions, backend: Arc<dyn Backend>) -> anyhow:
         router,
         connection_limit,
         address_limit,
+        balancers,
         metrics,
     )
     .await;

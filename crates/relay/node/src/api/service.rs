@@ -234,7 +234,7 @@ impl Service {
         let detail = match (policy, invite) {
             (AdmissionPolicy::Invite, Some(code)) => {
                 // The unknown route may exempt the account, so the refusal of its code is not final.
-                let result = self.backend.get_invites()?.redeem_code(code, route.account).await;
+                let result = self.backend.redeem_invite(code, route.account).await;
                 return result.map_err(|error| lookup_error.map_or(error, ApiError::from));
             }
             (AdmissionPolicy::Invite, None) => {

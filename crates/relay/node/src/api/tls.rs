@@ -7,12 +7,14 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::Context;
+use arc_swap::ArcSwap;
 use futures_util::{Stream, StreamExt};
 use prometheus_client::metrics::gauge::Gauge;
 use rustls::ServerConfig;
+use rustls::client::verify_server_name;
 use rustls::pki_types::pem::PemObject;
-use rustls::pki_types::{CertificateDer, PrivateKeyDer};
-use rustls::server::{ClientHello, ResolvesServerCert};
+use rustls::pki_types::{CertificateDer, PrivateKeyDer, ServerName};
+use rustls::server::{ClientHello, ParsedCertificate, ResolvesServerCert};
 use rustls::sign::CertifiedKey;
 use rustls_acme::{Event, EventError, EventOk};
 use tokio::task::JoinSet;
@@ -47,6 +49,15 @@ pub(crate) fn build_server_config(
             alpn_protocols.push(rustls_acme::acme::ACME_TLS_ALPN_NAME.to_vec());
             start_acme_client(acme, &config.url, tasks)?
         }
+    };
+    let resolver = match &config.fleet_certificate {
+        Some(files) => {
+            let certificate = ArcSwap::new(load_certificate(files)?);
+            let resolver = Arc::new(NameResolver { certificate, fallback: resolver });
+            tasks.spawn(resolver.clone().reload_periodically(files.clone()));
+            resolver
+        }
+        None => resolver,
     };
     let resolver = Arc::new(ExpiryRecorder::new(resolver, renewal_deadline));
     let ticket_keys = Arc::new(TicketKeys::load(data_directory, Timestamp::now()));
@@ -87,6 +98,37 @@ impl ResolvesServerCert for FileResolver {
     }
 }
 
+/// Presents `certificate` to a client that asks for one of its names.
+#[derive(Debug)]
+struct NameResolver {
+    certificate: ArcSwap<CertifiedKey>,
+    fallback: Arc<dyn ResolvesServerCert>,
+}
+
+impl NameResolver {
+    async fn reload_periodically(self: Arc<Self>, files: CertificateFiles) {
+        loop {
+            tokio::time::sleep(RELOAD_INTERVAL).await;
+            match load_valid_certificate(&files) {
+                Ok(certificate) => self.certificate.store(certificate),
+                Err(error) => tracing::warn!("keeping the previous fleet certificate: {error:#}"),
+            }
+        }
+    }
+}
+
+impl ResolvesServerCert for NameResolver {
+    fn resolve(&self, hello: ClientHello<'_>) -> Option<Arc<CertifiedKey>> {
+        let select_named = || {
+            let (name, certificate) =
+                (ServerName::try_from(hello.server_name()?).ok()?, self.certificate.load_full());
+            let parsed = ParsedCertificate::try_from(certificate.cert.first()?).ok()?;
+            verify_server_name(&parsed, &name).ok().map(|()| certificate.clone())
+        };
+        select_named().or_else(|| self.fallback.resolve(hello))
+    }
+}
+
 /// Fails if the certificate has expired.
 pub(crate) fn load_valid_certificate(
     files: &CertificateFiles,
@@ -94,7 +136,8 @@ pub(crate) fn load_valid_certificate(
     load_certificate(files).and_then(check_expiry)
 }
 
-fn load_certificate(files: &CertificateFiles) -> anyhow::Result<Arc<CertifiedKey>> {
+/// Reads a certificate and its key, and checks that they match.
+pub fn load_certificate(files: &CertificateFiles) -> anyhow::Result<Arc<CertifiedKey>> {
     let CertificateFiles { certificate_file, private_key_file } = files;
     let chain = CertificateDer::pem_file_iter(certificate_file)
         .and_then(Iterator::collect)

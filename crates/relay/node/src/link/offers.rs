@@ -15,7 +15,9 @@ impl Leader {
     /// Returns whether this relay takes the accounts of `home` in a drain or a takeover.
     pub(crate) fn get_drain_admission(&self, home: RelayId) -> DrainAdmission {
         let admission = &self.relay.settings.get_config().admission;
-        if !admission.admits_drain_from(home) || self.is_relay_blocked(home) {
+        if self.relay.fleet.contains_cell(home) && !self.is_relay_blocked(home) {
+            DrainAdmission::Open
+        } else if !admission.admits_drain_from(home) || self.is_relay_blocked(home) {
             DrainAdmission::Refused
         } else if admission.admits_all_moves_from(home) {
             DrainAdmission::Open
@@ -25,7 +27,7 @@ impl Leader {
     }
 
     /// Handles the `OfferMove` in `message` if the account's home is admitted, and `peer` is that
-    /// home while it is closing, or its exporter.
+    /// home while it is closing or a cell of the same fleet, or its exporter.
     /// `permit` bounds the offers that wait for the directory.
     pub(super) fn admit_offer(
         self: &Arc<Self>,
@@ -36,6 +38,7 @@ impl Leader {
         let PeerMessage::OfferMove { current, .. } = &message else { return };
         let home = current.home;
         let report_refusal = |cause| self.send_frame(peer, LinkFrame::OfferRefused(cause));
+        let is_fleet_hop = peer == home && self.relay.fleet.contains_cell(home);
         if self.get_drain_admission(home) == DrainAdmission::Refused {
             return report_refusal(OfferRefusal::NotAdmitted);
         }
@@ -51,7 +54,7 @@ impl Leader {
         self.spawn_task(async move {
             let (descriptors, admission) =
                 (&leader.relay.descriptors, &leader.relay.settings.get_config().admission);
-            if !descriptors.confirm_offer_source(peer, home).await {
+            if !is_fleet_hop && !descriptors.confirm_offer_source(peer, home).await {
                 return;
             }
             // A drain closes its relay, but a relay can return from a takeover and gain new accounts.

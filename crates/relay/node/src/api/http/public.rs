@@ -6,8 +6,9 @@ use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 use utoipa_axum::routes;
 use vireo_protocol::{
-    AccountId, CommittedRoute, Cursor, InitialSettings, Login, Nonce, Placement, PlacementStatus,
-    ReadTimeline, Receipt, RelayDescriptor, RelayId, RelayInfo, Signed, Timestamp, call,
+    AccountId, ApiError, CommittedRoute, Cursor, ErrorCode, FleetRecord, InitialSettings, Login,
+    Nonce, Placement, PlacementStatus, ReadTimeline, Receipt, RelayDescriptor, RelayId, RelayInfo,
+    Signed, Timestamp, call,
 };
 
 use super::extract::{JsonBody, Path};
@@ -17,6 +18,7 @@ use crate::api::login::TOKEN_LIFETIME;
 pub(super) fn build_routes() -> Routes {
     Routes::new()
         .routes(routes!(get_info))
+        .routes(routes!(get_fleet))
         .routes(routes!(sample_relays))
         .routes(routes!(get_relay))
         .routes(routes!(get_route))
@@ -30,6 +32,14 @@ pub(super) fn build_routes() -> Routes {
 #[utoipa::path(get, path = "/v1/info", security(()), responses((status = OK, body = RelayInfo)))]
 async fn get_info(service: ServiceState) -> Result<Json<RelayInfo>, Problem> {
     Ok(Json(service.backend.get_info()?))
+}
+
+/// Gets the record of the fleet of which this relay is a cell.
+#[utoipa::path(get, path = "/v1/fleet", security(()),
+    responses((status = OK, body = Signed<FleetRecord>)))]
+async fn get_fleet(service: ServiceState) -> Result<Json<Signed<FleetRecord>>, Problem> {
+    let create_error = || ApiError::new(ErrorCode::NotFound, "this relay is not a cell of a fleet");
+    Ok(Json(service.backend.get_fleet().ok_or_else(create_error)?))
 }
 
 /// Descriptors of other relays.
