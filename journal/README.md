@@ -93,6 +93,8 @@ time; [docs/](../docs/) describes the current one.
 ## Protocol and moves
 
 - [The drain](drain.md)
+- [Where a drain sends accounts, and who is told](drain-destinations.md)
+- [Suspension, blocks and erasure](erasure.md)
 - [Refusing a former home](former-homes.md)
 - [Imports from a faulty home](import-checks.md)
 - [Bytes on a peer link](link-bytes.md)

@@ -188,3 +188,19 @@ async fn one_page_of_accounts_spans_all_partitions() {
     let page: Vec<vireo_core::AccountSummary> = client.get("/accounts", &()).await.unwrap();
     assert_eq!(page.iter().map(|summary| summary.account).collect::<Vec<_>>(), expected);
 }
+
+#[tokio::test]
+async fn revoked_relay_names_that_as_the_cause_of_its_outage() {
+    let federation = TestFederation::start(2).await;
+    federation.create_account(0).await;
+    let config = federation.cluster().directory_nodes()[0].config_path.to_str().unwrap();
+    let relay = federation.get_relay(0).id.to_string();
+    run_cli(&["directory", "revoke", &relay, "--config", config], "").await.expect_success();
+    wait_until(async || {
+        let status = run_admin(federation.get_node(0), &["status"]).await;
+        status[0]["unavailable_reason"]
+            .as_str()
+            .is_some_and(|reason| reason.contains("revoked this"))
+    })
+    .await;
+}

@@ -8,6 +8,7 @@ mod clock_steps;
 mod copies;
 mod damage;
 mod delivery;
+mod destinations;
 mod dev;
 mod device_connections;
 mod device_guards;

@@ -138,6 +138,42 @@ async fn new_mirror_takes_over_an_old_relay() {
     assert_eq!(old.read_texts().await, ["unread", "new"]);
 }
 
+#[tokio::test]
+#[ignore = "needs the previous release"]
+async fn old_client_and_relay_get_the_outcomes_of_a_suspension_and_a_closed_account() {
+    let (federation, old_binary) = (start_with_new_directory().await, get_old_binary());
+    let profile = federation.root_directory().join("alice");
+    let run_command = async |arguments: &[&str]| {
+        let arguments = [&["--profile", profile.to_str().unwrap()], arguments].concat();
+        run_binary(&old_binary, &arguments, "").await
+    };
+    let run_admin = async |arguments: &[&str]| {
+        federation.get_node(NEW).run_admin_command(arguments).await.unwrap()
+    };
+    let create = ["account", "create", "--relay", &federation.get_relay(NEW).url];
+    let alice = run_command(&create).await.expect_success().pop().unwrap();
+    let create = ["account", "create", "--relay", &federation.get_relay(OLD).url];
+    let bob = federation.run_user_command("bob", &create).await.expect_success().pop().unwrap();
+    let [alice, bob] = [&alice, &bob].map(|line| line["account"].as_str().unwrap());
+    run_admin(&["block", bob]).await;
+    let sent = run_command(&["send", bob, "blocked", "--wait"]).await.lines.pop().unwrap();
+    run_admin(&["unblock", bob]).await;
+    run_admin(&["suspend", alice]).await;
+    let output = run_command(&["send", bob, "refused"]).await;
+    assert!(!output.is_success && format!("{output:?}").contains("has suspended"), "{output:?}");
+    let assert_blocked = async || {
+        let entries = run_command(&["timeline"]).await.expect_success();
+        assert!(
+            entries.iter().any(|entry| entry["reason"] == "sender_blocked"),
+            "{sent} {entries:?}"
+        );
+    };
+    assert_blocked().await;
+    run_command(&["account", "close", "--yes"]).await.expect_success();
+    run_admin(&["drain", "--wait"]).await;
+    assert_blocked().await;
+}
+
 /// Moves each account to the other relay and back, each time with unresolved messages.
 async fn check_messages_moves_and_restores(federation: &TestFederation) {
     let accounts = [federation.create_account(OLD).await, federation.create_account(NEW).await];

@@ -174,3 +174,39 @@ async fn closed_account_is_erased_and_an_inactive_one_is_trimmed_after_their_ret
     assert_eq!(inactive.read_page(0).await.unwrap().first_retained_position, 2);
     sender.deliver_text(inactive.id, "still open").await;
 }
+
+#[tokio::test]
+async fn report_of_a_received_message_reaches_both_operators_once() {
+    let federation = TestFederation::start(2).await;
+    let spammer = create_user(&federation, "spammer", 0).await;
+    let victim = create_user(&federation, "victim", 1).await;
+    let long_reason = "x".repeat(501);
+    let report = async |reason| {
+        federation.run_user_command("victim", &["report", &spammer, "--reason", reason]).await
+    };
+    report("no message yet").await.expect_error("not_found");
+    federation
+        .run_user_command("spammer", &["send", &victim, "spam", "--wait"])
+        .await
+        .expect_success();
+    report(&long_reason).await.expect_error("too_large");
+    let reason = "<b>spam</b>\n\u{1b}[2J";
+    // A report is forwarded once, and only while the sender's home answers quickly.
+    wait_until(async || {
+        report(reason).await.expect_success();
+        run_admin(&federation, 0, &["reports"]).await != json!([])
+    })
+    .await;
+    report(reason).await.expect_success();
+    federation.restart_relay(Fault::PowerLoss, 0).await;
+    for index in [0, 1] {
+        let reports = run_admin(&federation, index, &["reports", &spammer]).await;
+        assert_eq!(reports.as_array().unwrap().len(), 1);
+        assert_eq!(
+            [&reports[0]["reporter"], &reports[0]["reason"]],
+            [&json!(victim), &json!(reason)]
+        );
+        let sender = &run_admin(&federation, index, &["senders", "--sort", "reports"]).await[0];
+        assert_eq!([&sender["account"], &sender["report_count"]], [&json!(spammer), &json!(1)]);
+    }
+}

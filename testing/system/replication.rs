@@ -417,6 +417,42 @@ pub(crate) async fn verify_old_disk_waits(
 }
 
 #[tokio::test]
+async fn last_voter_continues_as_a_mirrored_single_node() {
+    let (federation, accounts) = start_replicated_relay().await;
+    let nodes = &federation.get_relay(0).nodes;
+    let replicated_config = fs::read_to_string(&nodes[0].config_path).unwrap();
+    let mut single_config: toml::Table = replicated_config.parse().unwrap();
+    single_config.remove("replication");
+    let restart_with = async |config: &str| {
+        nodes[0].kill().await.unwrap();
+        fs::write(&nodes[0].config_path, config).unwrap();
+        nodes[0].start().unwrap();
+    };
+    restart_with(&single_config.to_string()).await;
+    wait_until(async || nodes[0].read_log_tail().contains("remove those voters first")).await;
+    restart_with(&replicated_config).await;
+    wait_for_readiness([&*nodes[0]]).await;
+
+    for node in &nodes[1..] {
+        let arguments = ["remove", &node.replication_listener.advertised_address];
+        wait_until(async || run_command(&nodes[0], &arguments).await.is_success).await;
+        node.kill().await.unwrap();
+    }
+    deliver_both_ways(&accounts).await;
+    restart_with(&single_config.to_string()).await;
+    wait_until(async || {
+        let status = nodes[0].run_admin_command(&["status"]).await;
+        status.is_ok_and(|status| status[0]["mirror"]["state"] == "protected")
+    })
+    .await;
+    let targets = [Target::RelayNode(0, 0)];
+    let erasure = federation.inject_fault(Fault::DiskErase, &targets).await.unwrap();
+    federation.remove_fault(erasure).await.unwrap();
+    deliver_both_ways(&accounts).await;
+    assert_eq!(accounts[0].read_texts().await, ["last", "last"]);
+}
+
+#[tokio::test]
 async fn node_with_another_relay_key_is_told_to_check_its_key_file() {
     let (federation, _) = start_replicated_relay().await;
     let node = &federation.get_relay(0).nodes[2];

@@ -3,7 +3,8 @@
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use vireo_protocol::{
-    AccountId, Cursor, DeviceId, ErrorCode, ExpiryReason, MessageKey, MessageStatus, Timestamp,
+    AccountId, Cursor, DeviceId, ErrorCode, ExpiryReason, MessageKey, MessageStatus, RelayId,
+    Timestamp,
 };
 
 use crate::MessageId;
@@ -173,6 +174,14 @@ pub enum EntryKind {
         key: MessageKey,
         /// The message.
         id: MessageId,
+    },
+    /// A drain or a takeover has moved the account. One entry covers the moves that happened while
+    /// no device was connected.
+    HomeChanged {
+        /// The new home, whose operator sees the account's metadata.
+        home: RelayId,
+        /// The last one that the reporting device knew.
+        previous_home: Option<RelayId>,
     },
 }
 

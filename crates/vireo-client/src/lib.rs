@@ -37,6 +37,7 @@ mod draft;
 mod entry;
 mod error;
 mod former_homes;
+mod home_changes;
 mod inbox;
 mod key_fetch;
 mod maintenance;

@@ -428,6 +428,16 @@ impl Client {
         self.0.run_call(|client| async move { Ok(client.export_key(&passphrase).await?) }).await
     }
 
+    /// Reports the sender of a recent message to the operators of both homes.
+    #[uniffi::method(default(reason = ""))]
+    async fn report_sender(&self, sender: String, reason: String) -> Result<()> {
+        self.0
+            .run_call(|client| async move {
+                Ok(client.report_sender(parse_text(&sender)?, &reason).await?)
+            })
+            .await
+    }
+
     /// Blocks or unblocks `sender`.
     async fn set_blocked(&self, sender: String, blocked: bool) -> Result<()> {
         self.0

@@ -184,6 +184,7 @@ pub(crate) enum EntryKind {
     Edited,
     Deleted,
     Erased,
+    HomeChanged,
 }
 
 /// One position of the timeline.
@@ -199,7 +200,7 @@ pub(crate) struct Entry {
     /// The message from this account, for the kinds `Expired` and `Unknown`.
     outcome: Option<Outcome>,
     /// That message's recipient, the linked or sending device, why a message is unreadable or failed, the first
-    /// dropped position, or the scope of a deletion.
+    /// dropped position, the new home, or the scope of a deletion.
     detail: Option<String>,
     /// The sender of the message that the entry concerns. It is unverified for `Unreadable`.
     #[uniffi(default = None)]
@@ -329,6 +330,9 @@ impl From<client::Entry> for Entry {
                 EntryKind::Deleted,
                 Some(if is_for_everyone { "everyone" } else { "account" }.to_owned()),
             ),
+            client::EntryKind::HomeChanged { home, .. } => {
+                (EntryKind::HomeChanged, Some(home.to_string()))
+            }
             client::EntryKind::Erased { .. } => (EntryKind::Erased, None),
             client::EntryKind::Control => (EntryKind::Control, None),
         };

@@ -12,6 +12,8 @@ mod campaign;
 mod checker;
 mod damage;
 mod directory;
+#[cfg(test)]
+mod erasure;
 mod fixtures;
 #[cfg(test)]
 mod invalid_envelopes;

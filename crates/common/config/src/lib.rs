@@ -2,6 +2,7 @@
 
 mod machine;
 
+use std::collections::BTreeSet;
 use std::fs::{self, File};
 use std::io::{self, Write};
 use std::num::NonZeroU16;
@@ -102,19 +103,17 @@ pub fn read_federation_file(path: &Path) -> Result<FederationInfo, ConfigError> 
     Ok(federation)
 }
 
-/// Writes `current` beside the federation file at `path`, if it has a directory address that
-/// [`read_federation_file`] lacks, or lacks a recorded one. Returns whether it has written it.
+/// Writes `current` beside the federation file at `path`, if its directory addresses differ from
+/// the recorded ones, or from the file's if there are none. Returns whether it has written it.
 pub fn record_directory_addresses(
     path: &Path,
     current: &FederationInfo,
 ) -> Result<bool, ConfigError> {
-    let known = read_federation_file(path)?.directory_addresses;
-    let is_new = current.directory_addresses.iter().any(|address| !known.contains(address));
     let record_path = build_record_path(path);
-    let is_removed = |address| !current.directory_addresses.contains(address);
-    let has_changed = is_new
-        || (record_path.exists()
-            && parse_federation_file(&record_path)?.directory_addresses.iter().any(is_removed));
+    let known = parse_federation_file(if record_path.exists() { &record_path } else { path })?;
+    let has_changed = known.id != current.id
+        || BTreeSet::from_iter(&known.directory_addresses)
+            != BTreeSet::from_iter(&current.directory_addresses);
     if has_changed {
         create_file(&record_path, &format_federation_file(current), 0o644, true)?;
     }
@@ -263,6 +262,19 @@ mod tests {
         fs::remove_file(&path).unwrap();
         write_federation_file(&path, &other).unwrap();
         assert_eq!(read_federation_file(&path).unwrap(), other);
+    }
+
+    #[test]
+    fn removal_of_an_address_of_the_original_file_is_recorded() {
+        let directory = tempfile::tempdir().unwrap();
+        let (path, current) = (directory.path().join("federation.toml"), create_federation());
+        let mut original = current.clone();
+        original.directory_addresses.push("removed:1".to_owned());
+        write_federation_file(&path, &original).unwrap();
+        for expected in [true, false] {
+            assert_eq!(record_directory_addresses(&path, &current).unwrap(), expected);
+        }
+        assert_eq!(parse_federation_file(&build_record_path(&path)).unwrap(), current);
     }
 
     #[test]

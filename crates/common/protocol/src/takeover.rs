@@ -264,3 +264,16 @@ pub struct SetFallbackExporters(pub Vec<Signed<ExportOffer>>);
 /// From any client: reads the last [`SetFallbackExporters`] of a relay.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ReadFallbackExporters(pub RelayId);
+
+/// From a relay: no takeover of it starts by itself for this long. Replaces an earlier deferral, and
+/// 0 ends that. Answered with the end of the deferral. Needs protocol version 4.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct DeferTakeover {
+    /// At most [`Self::MAX_DURATION_MS`].
+    pub duration_ms: u64,
+}
+
+impl DeferTakeover {
+    /// 30 days, which bounds how long the users of a relay that never returns wait.
+    pub const MAX_DURATION_MS: u64 = 30 * 24 * 3_600_000;
+}

@@ -9,6 +9,7 @@ mod claim_delay;
 mod closing;
 mod closures;
 mod continuity;
+mod deferrals;
 mod deferred_routes;
 mod device_lists;
 mod error;

@@ -75,6 +75,26 @@ fn liveness_report_qualifies_no_exporter_and_needs_an_admitted_key() {
 }
 
 #[test]
+fn deferral_prevents_only_the_automatic_takeover_and_cannot_end_one() {
+    let (home, day) = (get_id(HOME), Duration::from_hours(24));
+    for is_cancelled in [false, true] {
+        let mut directory = TestDirectory::with_mirror();
+        directory.begin_transaction().defer_takeover(home, day).unwrap();
+        assert_eq!(directory.run_for(100, &[DESTINATION]), TakeoverPhase::Inactive);
+        let mut transaction = directory.begin_transaction();
+        let reason = transaction.describe_takeover(home).unwrap().wait_reason.unwrap();
+        assert!(reason.contains("1440 minutes"), "{reason}");
+        match is_cancelled {
+            true => assert_eq!(transaction.defer_takeover(home, Duration::ZERO), Ok(None)),
+            false => drop(transaction.start_takeover(home, None).unwrap()),
+        }
+        assert_eq!(directory.run_for(1, &[DESTINATION]), TakeoverPhase::Sealing);
+        let result = directory.begin_transaction().defer_takeover(home, day);
+        assert_eq!(result, Err(RequestError::TakenOver(home)));
+    }
+}
+
+#[test]
 fn graceful_stop_extends_the_delay_to_most_of_the_lease() {
     let mut directory = TestDirectory::with_mirror();
     directory.leader.config.lease_duration = Duration::from_secs(100);

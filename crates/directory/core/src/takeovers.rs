@@ -80,7 +80,8 @@ impl Transaction<'_> {
         if register.segments.last().is_some_and(|segment| segment.mirrors.is_empty()) {
             takeover_delay = takeover_delay.max(self.leader.config.lease_duration * 3 / 4);
         }
-        Ok(Some(takeover_delay.saturating_sub(Duration::from_millis(takeover.silence_ms))))
+        let delay = takeover_delay.saturating_sub(Duration::from_millis(takeover.silence_ms));
+        Ok(Some(delay.max(self.read_deferral(takeover.relay)?)))
     }
 
     /// Takes a silent `relay` over at once, or gives its takeover to another `exporter`. The

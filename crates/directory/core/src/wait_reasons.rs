@@ -27,7 +27,12 @@ impl Transaction<'_> {
                 .then_some(RequestError::NoExporter(relay)),
         };
         let is_refused = takeover.remaining_count > Some(0) && self.is_takeover_repeated(relay)?;
+        let deferral = self.read_deferral(relay)?;
         let reasons = [
+            (takeover.exporter.is_none() && !deferral.is_zero()).then(|| {
+                let minutes = deferral.as_secs().div_ceil(60);
+                format!("its operator has deferred the takeover for another {minutes} minutes")
+            }),
             cause.map(|cause| cause.to_string()),
             is_refused.then(|| REPEATED_TAKEOVER_REASON.to_owned()),
             takeover.wait_reason,

@@ -161,6 +161,7 @@ impl Service {
             MirrorOperation => apply_mirror_operation,
             ReadTakeover => read_takeover,
             StartTakeover => start_takeover,
+            DeferTakeover => defer_takeover,
             DeclareLoss => declare_loss,
             ReadExport => read_export,
             ReportExport => report_export,

@@ -11,7 +11,7 @@ use vireo_protocol::mirror::{
     MAX_SEGMENT_COUNT, MirrorOperation, MirrorOperationResult, SegmentId,
 };
 use vireo_protocol::takeover::*;
-use vireo_protocol::{ApiError, Blob, ErrorCode, Signed};
+use vireo_protocol::{ApiError, Blob, ErrorCode, Signed, Timestamp};
 use vireo_storage::Urgency::{Immediate, Lazy};
 
 use crate::service::Service;
@@ -104,6 +104,19 @@ impl Service {
         let option = exporter.map(|exporter| format!(" --exporter {exporter}")).unwrap_or_default();
         self.run_audited(caller, "take-over", format!("{relay}{option}"), move |transaction| {
             transaction.start_takeover(relay, exporter)
+        })
+        .await
+    }
+
+    pub async fn defer_takeover(
+        &self,
+        caller: Caller,
+        DeferTakeover { duration_ms }: DeferTakeover,
+    ) -> Result<Option<Timestamp>, ApiError> {
+        let max_duration_ms = DeferTakeover::MAX_DURATION_MS as usize;
+        ApiError::check_limit("duration_ms", duration_ms as usize, max_duration_ms)?;
+        self.run_on_leader(Immediate, move |transaction| {
+            transaction.defer_takeover(caller.relay, Duration::from_millis(duration_ms))
         })
         .await
     }

@@ -175,7 +175,7 @@ impl Relay {
         loop {
             sleep(STALL_CHECK_INTERVAL).await;
             let error = match self.lease.check_committing() {
-                Err(_) if !LINK_MONITOR.is_congested() => Some(create_stall_error()),
+                Err(_) if !LINK_MONITOR.is_congested() => Some(self.create_stall_error()),
                 _ => (!self.lease.is_valid()).then(create_no_lease_error),
             };
             // A process that was paused gets one interval for its next commit and renewal.
@@ -191,17 +191,26 @@ impl Relay {
         match self.get_serving_leader() {
             // The answer would wait for a commit, and hold its session's memory until then.
             Ok(_) if self.lease.check_committing().is_err() => {
-                reply.send(Err(create_stall_error()))
+                reply.send(Err(self.create_stall_error()))
             }
             Ok(leader) => leader.send_request(reply, create_input),
             Err(error) => reply.send(Err(error)),
         }
     }
-}
 
-fn create_stall_error() -> ApiError {
-    let detail = "the relay cannot commit, because its disk or its mirror does not answer";
-    spread_retries(ApiError::new(ErrorCode::Unavailable, detail))
+    fn create_stall_error(&self) -> ApiError {
+        let default = "the relay cannot commit, because its disk or its mirror does not answer";
+        let detail = self.check_not_revoked().err().unwrap_or_else(|| default.into());
+        spread_retries(ApiError::new(ErrorCode::Unavailable, detail))
+    }
+
+    /// Explains a stall: the mirrors of a revoked relay refuse its commits.
+    pub(crate) fn check_not_revoked(&self) -> Result<(), String> {
+        match self.descriptors.is_removed(self.id) {
+            true => Err("the federation has revoked this relay's admission".into()),
+            false => Ok(()),
+        }
+    }
 }
 
 const STALL_CHECK_INTERVAL: Duration = Duration::from_secs(5);

@@ -21,7 +21,7 @@ use vireo_mirror_source::{
 use vireo_protocol::mirror::{MirrorAddress, MirrorKind, MirrorOperation};
 use vireo_protocol::takeover::ReportLiveness;
 use vireo_protocol::{ApiError, Blob, ErrorCode, Receipt, RelayDescriptor, SecretKey, Signed};
-use vireo_replication::{ExternalLog, Replica, ReplicaOptions, ReplicationError};
+use vireo_replication::{ExternalLog, Replica, ReplicaOptions, ReplicationError, dissolve_group};
 use vireo_state::Migration;
 use vireo_storage::{CommitQueue, Database, Store, StoreError};
 
@@ -46,14 +46,26 @@ pub(crate) async fn open_replica(
     if config.replication.is_some() {
         return Ok((Replica::open_with_migrations(options, migrations).await?, None));
     }
-    let (replica, log) = match Replica::open_with_external_log(options.clone(), migrations).await {
+    let open = || Replica::open_with_external_log(options.clone(), migrations);
+    let mut result = open().await;
+    let belongs_to_group = match &result {
+        Ok((replica, _)) => replica.read_group_id()?.is_some(),
+        Err(error) => matches!(error, ReplicationError::Config(_)),
+    };
+    if belongs_to_group {
+        drop(result);
+        let (path, store_config) = (options.data_directory.clone(), options.store.clone());
+        spawn_blocking(move || dissolve_group(&path, &store_config)).await??;
+        result = open().await;
+    }
+    let (replica, log) = match result {
         Err(ReplicationError::Store(error @ StoreError::Damaged { .. }))
             if (config.mirror.enabled || config.mirror.discard_copies)
                 && has_mirror(directory).await? =>
         {
             tracing::error!(%error, "the store is kept in the subdirectory `damaged` until it is restored from its mirror");
             Database::move_damaged_files(&config.data_directory)?;
-            Replica::open_with_external_log(options, migrations).await?
+            open().await?
         }
         result => result?,
     };

@@ -230,6 +230,13 @@ false => "the relay is looking for accounts that have left, after a takeover or 
 
     /// Tells the operator why devices and peers cannot use this node.
     pub(crate) fn check_serving(&self) -> Result<(), String> {
+        self.check_components().map_err(|cause| match self.check_not_revoked() {
+            Ok(()) => cause,
+            Err(revocation) => format!("{revocation}: {cause}"),
+        })
+    }
+
+    fn check_components(&self) -> Result<(), String> {
         self.check_mirrors()?;
         self.get_leader().map_err(|error| error.detail)?;
         self.get_serving_leader().map_err(|_| self.describe_missing_lease())?;

@@ -11,6 +11,7 @@ mod conversion_model;
 mod election;
 mod error;
 mod external_log;
+mod last_voter;
 mod leadership;
 mod log;
 mod membership;
@@ -35,6 +36,7 @@ pub use bootstrap::{Bootstrap, read_request as read_bootstrap_request, request_b
 pub use config::{MemberKeys, ReplicaOptions, ReplicationConfig, Role};
 pub use error::ReplicationError;
 pub use external_log::ExternalLog;
+pub use last_voter::dissolve_group;
 pub use leadership::Term;
 pub use replica::Replica;
 pub use status::{Member, NotReady, Status};

@@ -71,7 +71,7 @@ impl StateMachine {
     }
 
     /// Blocks while the write buffer is full.
-    fn apply_entry(&self, entry: Entry) -> io::Result<()> {
+    pub fn apply_entry(&self, entry: Entry) -> io::Result<()> {
         let mut applied = self.get_applied();
         applied.last_log_id = Some(entry.log_id);
         let payload = match entry.payload {

@@ -170,6 +170,8 @@ pub mod directory {
         PENDING_LOSSES = Queues, *b"L";
         /// By relay id: the record with which it has joined a fleet.
         FLEETS = Queues, *b"f";
+        /// By relay id: the time before which no takeover of it starts by itself.
+        TAKEOVER_DEFERRALS = Queues, *b"Y";
         /// By account id.
         DEVICE_LISTS = Records, *b"y";
         /// By account id.

@@ -11,6 +11,7 @@ mod key_export;
 pub(crate) mod link;
 mod outcomes;
 pub(crate) mod recovery;
+mod reports;
 pub(crate) mod sending;
 mod settings;
 mod standby;

@@ -64,7 +64,14 @@ impl Client {
             self.wait_for_placeholders().await?;
         }
         let stored = self.get_history_cursor().await?;
-        let info = self.context.fetch_account().await?;
+        let mut info = self.context.fetch_account().await?;
+        if let Some(row) = self.context.report_home_change(*info.route).await? {
+            // A home that saves nothing must not prevent the read.
+            let append = async { self.wait_for_outcome(self.wait_for_row(row).await?.key).await };
+            let _ = tokio::time::timeout(HOME_CHANGE_TIMEOUT, append).await;
+            self.context.profile.write(crate::home_changes::forget_notice_row).await?;
+            info = self.context.fetch_account().await?;
+        }
         let end = Cursor { incarnation: info.route.incarnation, position: info.last_position };
         if end.incarnation == stored.incarnation && end < stored {
             return Err(Error::RelayMisbehaved(format!(
@@ -129,3 +136,5 @@ impl Client {
         self.inbox.get_or_init(|| Inbox::start(self.context.clone())).progress.clone()
     }
 }
+
+const HOME_CHANGE_TIMEOUT: std::time::Duration = std::time::Duration::from_secs(5);

@@ -4,6 +4,7 @@ mod approvals;
 mod blocks;
 pub(crate) mod devices;
 mod expiry;
+mod home_changes;
 pub(crate) mod recorded_devices;
 mod route_check;
 mod settings;
@@ -69,6 +70,7 @@ impl Context {
         *is_maintained = false;
         let info = self.fetch_account().await?;
         self.store_location().await?;
+        self.report_home_change(*info.route).await?;
         let (history, keys, settings, policy) = tokio::join!(
             self.hide_history(info.route.incarnation),
             self.maintain_keys(&info),

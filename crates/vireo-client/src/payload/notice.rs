@@ -1,7 +1,7 @@
 //! The notices that libraries exchange.
 
 use serde::{Deserialize, Serialize};
-use vireo_protocol::{AccountId, Cursor, DeviceId, MessageKey, RelayId, Timestamp};
+use vireo_protocol::{AccountId, Cursor, DeviceId, MessageKey, RelayId, RouteRank, Timestamp};
 
 use super::attributes::Target;
 use super::{Original, RepairToken};
@@ -67,6 +67,8 @@ pub(crate) enum Notice {
     CopyRangeRequest { device: DeviceId, range: KeyRange },
     /// Ends the answer to the request of `device`, which has yet to request `range`.
     CopyRangeRest { device: DeviceId, range: KeyRange },
+    /// From a device to its own account: a drain or a takeover has committed the route of `rank`.
+    HomeChanged { rank: RouteRank, home: RelayId, previous_home: Option<RelayId> },
 }
 
 /// Includes both ends.

@@ -76,6 +76,9 @@ impl Repairs<'_> {
             {
                 Ok(EntryKind::SentMessagesMissing { device, key })
             }
+            Notice::HomeChanged { rank, home, previous_home } if is_own_account => {
+                crate::home_changes::show_home_change(self.database, rank, home, previous_home)
+            }
             Notice::Resent { recipient, device, keys } if is_own_account => {
                 Ok(EntryKind::Resent { recipient, device, keys })
             }

@@ -350,6 +350,11 @@ impl DeviceSession {
         self.attempt_call(call::send_ephemeral(message)).await
     }
 
+    /// Reports the sender of a recent message to the operators.
+    pub async fn report_sender(&self, report: vireo_protocol::Report) -> Result<()> {
+        self.retry_call(call::report_sender(report)).await
+    }
+
     /// Passes the unverified ephemeral messages that arrive during a subscription to `sender`.
     pub fn forward_ephemerals(&self, sender: broadcast::Sender<Signed<Ephemeral>>) {
         self.send_command(Command::ForwardEphemerals(sender));

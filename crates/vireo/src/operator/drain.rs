@@ -8,6 +8,7 @@ use indicatif::{ProgressBar, ProgressStyle};
 use serde_json::json;
 use vireo_core::{AccountState, AccountSummary};
 use vireo_protocol::RelayId;
+use vireo_protocol::directory::Consistency;
 use vireo_relay::drain::{DEFAULT_ACCOUNTS_PER_SECOND, DrainProgress, DrainRequest, DrainState};
 
 use super::accounts::visit_account_pages;
@@ -28,6 +29,9 @@ pub(crate) struct Options {
         help = format!("Maximum number of accounts per second [default: {DEFAULT_ACCOUNTS_PER_SECOND}]")
     )]
     rate: Option<NonZeroU32>,
+    /// Move each account whose user prefers no relay to this one; can be repeated [default: drain.successors]
+    #[arg(long, value_name = "RELAY", conflicts_with_all = ["status", "list", "cancel"])]
+    to: Vec<RelayId>,
     /// Show the progress without starting a drain
     #[arg(long, conflicts_with_all = ["wait", "rate", "cancel", "list"])]
     status: bool,
@@ -44,7 +48,12 @@ pub(super) async fn run_command(node: &Node, options: Options) -> Result<()> {
         Options { list: true, .. } => return print_remaining_accounts(node).await,
         Options { status: true, .. } => node.get("/drain", &()).await?,
         Options { cancel: true, .. } => node.post("/drain/cancel", &()).await?,
-        _ => node.post("/drain", &DrainRequest { accounts_per_second: options.rate }).await?,
+        _ => {
+            check_successors(node, &options.to).await?;
+            let request =
+                DrainRequest { accounts_per_second: options.rate, successors: options.to };
+            node.post("/drain", &request).await?
+        }
     };
     if options.wait {
         progress = wait_for_drain(node, progress).await?;
@@ -65,6 +74,24 @@ pub(super) async fn run_command(node: &Node, options: Options) -> Result<()> {
         return print_completion(node, progress, options.wait).await;
     }
     node.output.print_result(&progress, describe_progress(progress))
+}
+
+/// A drain cannot be undone, and would send the accounts to other relays instead.
+async fn check_successors(node: &Node, successors: &[RelayId]) -> Result<()> {
+    for &successor in successors {
+        let (client, relay) = create_directory_client(&node.config)?;
+        let record = client.read_relay(successor, Consistency::Linearizable).await?;
+        if successor == relay
+            || record.is_none_or(|record| record.descriptor.is_none() || record.is_closing)
+        {
+            let detail = format!(
+                "--to {successor} is not another running relay of this federation, or is closing; \
+                 nothing was changed"
+            );
+            bail!(CodedError::new("usage", detail));
+        }
+    }
+    Ok(())
 }
 
 /// Returns a finding if the relay is draining, or has drained.

@@ -4,6 +4,7 @@ mod accounts;
 mod backup;
 mod data_directory;
 mod decommission;
+mod defer_takeover;
 pub(crate) mod dependents;
 pub(crate) mod doctor;
 mod drain;
@@ -108,6 +109,8 @@ pub(crate) enum AdminCommand {
     Doctor,
     /// Close the relay to new accounts for good, and move every account to other relays
     Drain(drain::Options),
+    /// Keep the accounts from being moved away during a planned outage
+    DeferTakeover(defer_takeover::Options),
     /// Print the link to the dashboard
     Dashboard,
     /// Copy the node's data while it runs
@@ -143,6 +146,7 @@ pub(crate) async fn run_command(command: Command, context: &Context) -> Result<(
         AdminCommand::Reload => node.reload_config().await,
         AdminCommand::Invite(command) => invites::run_command(node, command).await,
         AdminCommand::Drain(options) => drain::run_command(node, options).await,
+        AdminCommand::DeferTakeover(options) => defer_takeover::run_command(node, options).await,
         AdminCommand::Replication(command) => replication::run_command(node, command).await,
         AdminCommand::Mirror(command) => mirror::run_command(node, command).await,
         AdminCommand::Doctor => doctor::run_checks(node).await,

@@ -1,6 +1,6 @@
 //! Commands against abuse, and the deletion of an account.
 
-use std::time::{Duration, UNIX_EPOCH};
+use std::time::Duration;
 
 use anyhow::{Result, bail};
 use serde_json::json;
@@ -13,7 +13,7 @@ use vireo_relay::moderation::{
 };
 
 use super::node::Node;
-use super::table::{format_optional, print_table};
+use super::table::{format_optional, format_time, print_table};
 use crate::error::CodedError;
 
 #[derive(clap::Subcommand)]
@@ -344,10 +344,6 @@ fn print_erasure(node: &Node, summary: AccountSummary) -> Result<()> {
         "removed_from_disks_by": removed_by,
     });
     node.output.print_result(&value, text)
-}
-
-fn format_time(time: Timestamp) -> String {
-    humantime::format_rfc3339_seconds(UNIX_EPOCH + Duration::from_millis(time.0)).to_string()
 }
 
 /// The bound of `docs/storage.md` on how long deleted rows stay in files.

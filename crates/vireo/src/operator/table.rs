@@ -1,9 +1,10 @@
 //! Lists as aligned tables, or as one JSON line for each item.
 
-use std::time::Duration;
+use std::time::{Duration, UNIX_EPOCH};
 
 use anyhow::Result;
 use serde::Serialize;
+use vireo_protocol::Timestamp;
 
 use crate::output::{Output, escape_text};
 
@@ -44,6 +45,10 @@ pub(crate) fn format_milliseconds(milliseconds: Option<u64>) -> String {
         let text = humantime::format_duration(Duration::from_secs(milliseconds / 1000)).to_string();
         text.split(' ').take(2).collect::<Vec<_>>().join(" ")
     }))
+}
+
+pub(super) fn format_time(time: Timestamp) -> String {
+    humantime::format_rfc3339_seconds(UNIX_EPOCH + Duration::from_millis(time.0)).to_string()
 }
 
 pub(crate) fn format_optional(value: Option<impl ToString>) -> String {

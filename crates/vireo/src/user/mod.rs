@@ -10,6 +10,7 @@ mod invocation;
 mod message;
 mod outbox;
 mod passphrase;
+mod report;
 mod send;
 mod standby;
 mod status;
@@ -38,6 +39,8 @@ pub(crate) enum Command {
     Chat(WithTimeout<chat::Arguments>),
     /// Name or block other accounts
     Contact(WithTimeout<Group<contact::Command>>),
+    /// Report a sender to the operators of your relay and of its own
+    Report(WithTimeout<report::Arguments>),
     /// Link, list or revoke the account's devices
     Device(WithTimeout<Group<device::Command>>),
 }
@@ -69,6 +72,7 @@ pub(crate) async fn run_command(command: Command, context: &Context) -> anyhow::
         Command::Outbox(command) => command.run(context, outbox::run_command).await,
         Command::Chat(command) => command.run(context, chat::run_chat).await,
         Command::Contact(command) => command.run(context, contact::run_command).await,
+        Command::Report(command) => command.run(context, report::report_sender).await,
         Command::Device(command) => command.run(context, device::run_command).await,
     }
 }

@@ -151,6 +151,9 @@ pub(super) fn describe_entry(contacts: &Contacts, sent: &SentContents, entry: &E
             "* the account was recovered; earlier unread messages may be lost".to_owned()
         }
         EntryKind::Reset => "* this entry was lost to disk damage at the home".to_owned(),
+        EntryKind::HomeChanged { home, .. } => format!(
+            "* a drain or a takeover has moved this account to {home}; `vireo account move` chooses another relay"
+        ),
         EntryKind::DeviceLinked { device } => format!("* {device} was linked"),
         EntryKind::Unreadable { claimed_sender, key, reason } => {
             let sender = contacts.format_account(*claimed_sender);
@@ -226,6 +229,9 @@ pub(super) fn convert_to_json(sent: &SentContents, entry: &Entry) -> Value {
             json!({ "kind": "unknown", "recipient": recipient, "message_key": key })
         }
         EntryKind::Reset => json!({ "kind": "reset" }),
+        EntryKind::HomeChanged { home, previous_home } => {
+            json!({ "kind": "home_changed", "home": home, "previous_home": previous_home })
+        }
         EntryKind::DeviceLinked { device } => json!({ "kind": "device_linked", "device": device }),
         EntryKind::Unreadable { claimed_sender, key, reason } => {
             json!({ "kind": "unreadable", "claimed_sender": claimed_sender, "message_key": key, "reason": reason })

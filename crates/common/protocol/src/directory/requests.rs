@@ -122,6 +122,7 @@ define_requests! {
     FinishEarlyReport -> bool,
     JoinFleet -> (),
     ReadFleet -> Option<Signed<FleetRecord>>,
+    DeferTakeover -> Option<crate::Timestamp>,
 }
 
 impl Request {

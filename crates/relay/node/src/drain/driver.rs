@@ -8,11 +8,15 @@ use vireo_core::{AccountState, AccountSummary, AdminQuery, MAX_ADMIN_ROWS, Stati
 use vireo_protocol::{AccountId, RelayId};
 
 use crate::drain::scheduler::{Assignment, Destinations, PartitionScheduler};
+use crate::drain::survey::Survey;
 use crate::drain::{DrainHost, DrainProgress, DrainState, Settings};
 
 /// A drain during one leadership term.
 pub(crate) struct Driver {
     pub settings: Settings,
+    /// Those of the command, which replace the host's.
+    pub successors: Vec<RelayId>,
+    survey: Survey,
     schedulers: Vec<PartitionScheduler>,
     destinations: Destinations,
     /// The partition that gets the next token.
@@ -31,6 +35,8 @@ impl Driver {
         let now = Instant::now();
         Self {
             settings,
+            successors: Vec::new(),
+            survey: Survey::new(),
             schedulers: (0..partition_count).map(|_| PartitionScheduler::new(now)).collect(),
             destinations: Destinations::default(),
             next_index: 0,
@@ -68,7 +74,13 @@ impl Driver {
         }
         self.departures.retain(|&(time, _)| now < time + RATE_WINDOW);
         self.departures.push_back((self.step_time, departure_count));
-        if let Some(relays) = host.list_destinations() {
+        let successors = match self.successors.is_empty() {
+            true => &host.list_successors(),
+            false => &self.successors,
+        };
+        if let Some(relays) = host.list_destinations()
+            && let Some(relays) = self.survey.rank_relays(host, relays, successors, now)
+        {
             self.destinations.set_open_relays(relays, now);
             let offers = self.collect_offers(now).into_iter();
             join_all(offers.map(|(index, Assignment { account, destination })| {

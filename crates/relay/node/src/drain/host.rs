@@ -3,7 +3,8 @@
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
-use crate::drain::DrainHost;
+use crate::drain::{DrainHost, Tier};
+use futures_util::future::BoxFuture;
 use vireo_core::{AdminQuery, AdminResponse, Statistics};
 use vireo_protocol::{ApiError, RelayId};
 use vireo_storage::Writer;
@@ -40,7 +41,18 @@ impl DrainHost for LeaderDrainHost<'_> {
 
     fn list_destinations(&self) -> Option<Vec<RelayId>> {
         let descriptors = &self.0.relay.descriptors;
-        descriptors.is_closing(self.0.relay.id).then(|| descriptors.list_open_relays())
+        let mut relays = descriptors.list_open_relays();
+        relays.retain(|&relay| !self.0.is_relay_blocked(relay));
+        descriptors.is_closing(self.0.relay.id).then_some(relays)
+    }
+
+    fn list_successors(&self) -> Vec<RelayId> {
+        self.0.relay.settings.get_config().drain.successors.clone()
+    }
+
+    fn query_tier(&self, destination: RelayId) -> BoxFuture<'static, Tier> {
+        let leader = self.0.clone();
+        Box::pin(async move { leader.query_tier(leader.relay.id, destination).await })
     }
 
     fn set_draining(&self, is_draining: bool) {

@@ -7,6 +7,7 @@ mod driver;
 mod host;
 mod pacing;
 mod scheduler;
+mod survey;
 #[cfg(test)]
 mod tests;
 
@@ -19,6 +20,7 @@ use crate::api::extract::JsonBody;
 use axum::extract::State as Extract;
 use axum::routing::{get, post};
 use axum::{Json, Router};
+use futures_util::future::BoxFuture;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::sync::{mpsc, oneshot};
@@ -30,6 +32,7 @@ use vireo_storage::{Urgency, Writer};
 
 use crate::drain::driver::Driver;
 pub(crate) use crate::drain::host::{LeaderDrainHost, run_drain};
+pub use crate::drain::scheduler::Tier;
 
 /// Empties a relay of 200,000 accounts in 100 s.
 pub const DEFAULT_ACCOUNTS_PER_SECOND: NonZeroU32 = NonZeroU32::new(2000).unwrap();
@@ -55,15 +58,24 @@ pub trait DrainHost: Sync {
     /// Returns the relays that can take accounts over, or none unless this relay is closing.
     fn list_destinations(&self) -> Option<Vec<RelayId>>;
 
+    /// Returns `drain.successors` of the relay that is drained.
+    fn list_successors(&self) -> Vec<RelayId>;
+
+    /// Asks `destination` how willing it is to take the accounts.
+    fn query_tier(&self, destination: RelayId) -> BoxFuture<'static, Tier>;
+
     /// Sets whether the relay refuses new accounts.
     fn set_draining(&self, is_draining: bool);
 }
 
-/// The body of `POST /drain`, which starts a drain or changes its rate.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+/// The body of `POST /drain`, which starts a drain or changes it.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct DrainRequest {
     /// The maximum rate of offers. If absent, the rate of the running drain, or the default.
     pub accounts_per_second: Option<NonZeroU32>,
+    /// The relays that replace `drain.successors`. If empty, those of the running drain.
+    #[serde(default)]
+    pub successors: Vec<RelayId>,
 }
 
 /// The answer of every `/drain` route; `null` if the relay is not draining.
@@ -135,6 +147,9 @@ impl Drain {
             None
         });
         let mut driver = settings.map(|settings| Driver::new(settings, host.partition_count()));
+        if let Some(driver) = &mut driver {
+            driver.successors = SUCCESSORS.read(&mut writer).ok().flatten().unwrap_or_default();
+        }
         host.set_draining(driver.is_some());
         let (sender, mut commands) = mpsc::channel(1);
         *self.commands.lock() = Some(sender);
@@ -230,9 +245,15 @@ async fn handle_command(
             settings.accounts_per_second =
                 request.accounts_per_second.unwrap_or(settings.accounts_per_second);
             SETTINGS.write(writer, &settings);
+            let successors = match driver {
+                Some(driver) if request.successors.is_empty() => driver.successors.clone(),
+                _ => request.successors,
+            };
+            SUCCESSORS.write(writer, &successors);
             commit_writes(writer).await?;
-            driver.get_or_insert_with(|| Driver::new(settings, host.partition_count())).settings =
-                settings;
+            let driver =
+                driver.get_or_insert_with(|| Driver::new(settings, host.partition_count()));
+            (driver.settings, driver.successors) = (settings, successors);
         }
         Command::Cancel => {
             SETTINGS.delete(writer);
@@ -253,6 +274,7 @@ async fn commit_writes(writer: &mut Writer) -> Result<(), ApiError> {
 }
 
 const SETTINGS: Key<Settings> = Key::new(prefixes::relay::DRAIN_SETTINGS);
+const SUCCESSORS: Key<Vec<RelayId>> = Key::new(prefixes::relay::DRAIN_SUCCESSORS);
 const REGISTRATION_INTERVAL: Duration = Duration::from_secs(1);
 const STEPS_PER_REPORT: usize = 25;
 /// About the duration of one small move in a data center.

@@ -11,7 +11,7 @@ async fn drain_can_start_although_its_stored_settings_are_unreadable() {
     writer.put(SETTINGS.keyspace(), &SETTINGS, vec![0xff].into());
 
     let drain = Drain::default();
-    let command = Command::Start(DrainRequest { accounts_per_second: None });
+    let command = Command::Start(DrainRequest::default());
     let result = tokio::select! {
         biased;
         _ = drain.run_term(&EmptyRelay, writer) => panic!("run_term returned"),
@@ -41,6 +41,14 @@ impl DrainHost for EmptyRelay {
 
     fn list_destinations(&self) -> Option<Vec<RelayId>> {
         None
+    }
+
+    fn list_successors(&self) -> Vec<RelayId> {
+        Vec::new()
+    }
+
+    fn query_tier(&self, _: RelayId) -> BoxFuture<'static, Tier> {
+        unreachable!("there is no destination")
     }
 
     fn set_draining(&self, _: bool) {}

@@ -12,6 +12,7 @@ mod routes;
 use std::sync::Arc;
 
 use arc_swap::ArcSwap;
+use bytes::Bytes;
 use futures_util::future::try_join_all;
 use parking_lot::Mutex;
 use serde::de::DeserializeOwned;
@@ -139,13 +140,16 @@ impl Leader {
 
 /// Returns the values under `prefix`, and logs those that are unreadable.
 fn load_rows<T: DeserializeOwned>(writer: &mut Writer, prefix: Key<T>, name: &str) -> Vec<T> {
-    let page = prefix.scan(writer, &[], ScanLimit::from_row_count(usize::MAX));
-    let values =
-        page.and_then(|page| page.rows.iter().map(|(_, value)| decode_row(value)).collect());
-    values.unwrap_or_else(|error| {
-        tracing::error!(%error, "cannot read the {name}, so the relay continues without them");
-        Vec::new()
-    })
+    let limit = ScanLimit::from_row_count(usize::MAX);
+    let page = prefix.scan(writer, &[], limit).unwrap_or_else(|error| {
+        tracing::error!(%error, "skipping the unreadable rows of the {name}");
+        prefix.scan_readable(writer, &[], limit)
+    });
+    let decode = |(key, value): &(Bytes, Bytes)| {
+        let log = |error: &_| tracing::error!(%error, ?key, "skipping a row of the {name}");
+        decode_row(value).inspect_err(log).ok()
+    };
+    page.rows.iter().filter_map(decode).collect()
 }
 
 async fn wait_for_commit(ticket: vireo_storage::Ticket) -> Result<(), ApiError> {

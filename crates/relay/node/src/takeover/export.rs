@@ -19,9 +19,9 @@ use vireo_protocol::takeover::{
 use vireo_replication::{Replica, ReplicaOptions};
 use vireo_storage::Database;
 
-use super::BLOCKLIST;
 use super::departures::commit_departures;
 use super::partition::ExportPartitions;
+use super::{BLOCKLIST, SUCCESSORS};
 use crate::Leader;
 use crate::directory_repair::{report_device_lists, report_routes};
 use crate::drain::{DrainHost, DrainProgress, DrainState, drain_all_accounts};
@@ -92,10 +92,12 @@ impl Leader {
             () = wait_for_full_disk => bail!("the exporter's disk has no room for the store"),
         };
         let blocklist = BLOCKLIST.read(&mut replica.database().reader())?.unwrap_or_default();
+        let successors = SUCCESSORS.read(&mut replica.database().reader())?.unwrap_or_default();
         let (partitions, mut tasks) = ExportPartitions::start(
             self.clone(),
             id,
             blocklist,
+            successors,
             replica.wait_for_term().await?.commit_queue(),
         );
         let result = tokio::select! {

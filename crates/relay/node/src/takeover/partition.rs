@@ -7,6 +7,7 @@ use std::collections::HashSet;
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures_util::future::BoxFuture;
 use tokio::sync::mpsc;
 use tokio::task::JoinSet;
 use vireo_core::{
@@ -24,7 +25,7 @@ use vireo_storage::{CommitQueue, Urgency, Writer};
 use super::departures::DepartureHost;
 use crate::Leader;
 use crate::directory::process_batches;
-use crate::drain::DrainHost;
+use crate::drain::{DrainHost, Tier};
 use crate::leader::sum_statistics;
 use crate::link::LastPeer;
 use crate::partition::{Batch, Completion, Role, Runner, SharedQueue};
@@ -33,8 +34,9 @@ use crate::partition::{Batch, Completion, Role, Runner, SharedQueue};
 pub(super) struct ExportPartitions {
     leader: Arc<Leader>,
     id: TakeoverId,
-    /// The `peers.blocklist` of the relay that is taken over.
+    /// The blocked relays and `drain.successors` of the relay that is taken over.
     blocklist: HashSet<RelayId>,
+    successors: Vec<RelayId>,
     inputs: Vec<Arc<SharedQueue>>,
     operations: mpsc::Sender<RegisterOperation>,
 }
@@ -45,6 +47,7 @@ impl ExportPartitions {
         leader: Arc<Leader>,
         id: TakeoverId,
         blocklist: Vec<RelayId>,
+        successors: Vec<RelayId>,
         commit_queue: &CommitQueue,
     ) -> (Arc<Self>, JoinSet<()>) {
         let (relay, partition_count) = (&leader.relay, leader.partition_count());
@@ -56,6 +59,7 @@ impl ExportPartitions {
             leader,
             id,
             blocklist: HashSet::from_iter(blocklist),
+            successors,
             inputs,
             operations,
         });
@@ -136,6 +140,15 @@ impl DrainHost for ExportPartitions {
         let mut relays = self.leader.relay.descriptors.list_open_relays();
         relays.retain(|&relay| relay != self.id.relay && !self.blocklist.contains(&relay));
         Some(relays)
+    }
+
+    fn list_successors(&self) -> Vec<RelayId> {
+        self.successors.clone()
+    }
+
+    fn query_tier(&self, destination: RelayId) -> BoxFuture<'static, Tier> {
+        let (leader, home) = (self.leader.clone(), self.id.relay);
+        Box::pin(async move { leader.query_tier(home, destination).await })
     }
 
     fn set_draining(&self, _: bool) {}

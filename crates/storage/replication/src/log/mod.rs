@@ -43,15 +43,20 @@ impl NodeState {
         read_checked_file(&data_directory.join(STATE_FILE_NAME))
     }
 
+    /// Removes the state and then the log.
+    pub fn remove_from(data_directory: &Path) -> Result<(), StoreError> {
+        remove_durably(&data_directory.join(STATE_FILE_NAME))?;
+        remove_durably(&data_directory.join(LOG_DIRECTORY_NAME))
+    }
+
     /// Replaces any previous state and log with those of a new node.
     pub fn create_in(
         data_directory: &Path,
         key: NodeKey,
         address: &str,
     ) -> Result<Self, StoreError> {
+        Self::remove_from(data_directory)?;
         let state_path = data_directory.join(STATE_FILE_NAME);
-        remove_durably(&state_path)?;
-        remove_durably(&data_directory.join(LOG_DIRECTORY_NAME))?;
         let address = address.to_owned();
         let state = Self { key, address, vote: None, last_purged: None, first_record_index: 1 };
         write_checked_file(&state_path, &state)?;

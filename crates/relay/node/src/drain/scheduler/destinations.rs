@@ -12,9 +12,28 @@ use super::MAX_TRANSIT_BYTES_PER_MOVE;
 #[derive(Default)]
 pub(crate) struct Destinations(pub(super) HashMap<RelayId, Destination>);
 
+/// An account without a preferred home goes to the first tier that has a relay which accepts it.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Tier {
+    /// The operator has named it.
+    Successor,
+    /// Anyone can move to it.
+    #[default]
+    Open,
+    /// It has protocol version 3, and so cannot say.
+    Unknown,
+    /// It is invite-only.
+    LastResort,
+    /// It has not answered.
+    Silent,
+    /// It has said that it admits no account.
+    Refusing,
+}
+
 #[derive(Clone, Copy, Default)]
 pub(super) struct Destination {
     pub is_open: bool,
+    pub tier: Tier,
     pub pending_count: usize,
     /// The moves that may be in progress beyond `MIN_MOVES_PER_DESTINATION`.
     extra_move_count: usize,
@@ -25,19 +44,29 @@ pub(super) struct Destination {
     moved_count: usize,
     /// Offers that have timed out since the last completed move.
     refusal_count: u32,
+    /// When the first of them was made, at the latest.
+    first_refusal_time: Option<Instant>,
+    /// Whether accounts wait for it although it refuses.
+    is_awaited: bool,
     last_offer_time: Option<Instant>,
 }
 
 impl Destinations {
     /// Replaces the set of admitted relays that are not closing, and forgets old refusals.
-    pub fn set_open_relays(&mut self, relays: Vec<RelayId>, now: Instant) {
+    pub fn set_open_relays(&mut self, relays: Vec<(RelayId, Tier)>, now: Instant) {
         for destination in self.0.values_mut() {
             destination.is_open = false;
             if destination.last_offer_time.is_some_and(|time| now >= time + REFUSAL_RETENTION) {
-                destination.refusal_count = 0;
+                (destination.refusal_count, destination.first_refusal_time) = (0, None);
             }
         }
-        relays.into_iter().for_each(|relay| self.0.entry(relay).or_default().is_open = true);
+        for (relay, tier) in relays {
+            let destination = self.0.entry(relay).or_default();
+            (destination.is_open, destination.tier) = (true, tier);
+            let first_refusal_time = destination.first_refusal_time.unwrap_or(now);
+            destination.is_awaited =
+                tier == Tier::Successor && now < first_refusal_time + SUCCESSOR_TIMEOUT;
+        }
         self.0.retain(|_, destination| destination.is_open || destination.pending_count > 0);
     }
 
@@ -45,21 +74,26 @@ impl Destinations {
         self.0.get(&relay).copied().unwrap_or_default()
     }
 
-    /// Returns the open relay among `relays` that should get the next offer.
-    pub(super) fn choose_among<'a>(
-        &self,
-        relays: impl IntoIterator<Item = &'a RelayId>,
-    ) -> Option<(RelayId, Destination)> {
-        let entries = relays.into_iter().map(|&relay| (relay, self.get(relay)));
-        entries.filter(|(_, destination)| destination.is_open).min_by_key(|(_, destination)| {
-            // Refusing destinations come last, and take turns.
-            let refusal_time = destination.last_offer_time.filter(|_| destination.is_refusing());
-            (refusal_time, !destination.has_capacity(), destination.get_load())
+    /// Returns the open relay among the preferred `relays` that should get the next offer.
+    pub(super) fn choose_among(&self, relays: &[RelayId]) -> Option<(RelayId, Destination)> {
+        self.iter_open(relays).min_by_key(|(_, destination)| destination.get_order())
+    }
+
+    /// Returns the relay that should get the next offer of an account that prefers none.
+    pub(super) fn choose_among_all(&self) -> Option<(RelayId, Destination)> {
+        self.iter_open(self.0.keys()).min_by_key(|(_, destination)| {
+            let is_eligible = destination.is_awaited || !destination.is_refusing();
+            let tier = is_eligible.then_some(destination.tier);
+            (tier.is_none(), tier, destination.get_order())
         })
     }
 
-    pub(super) fn choose_among_all(&self) -> Option<(RelayId, Destination)> {
-        self.choose_among(self.0.keys())
+    fn iter_open<'a>(
+        &self,
+        relays: impl IntoIterator<Item = &'a RelayId>,
+    ) -> impl Iterator<Item = (RelayId, Destination)> {
+        let entries = relays.into_iter().map(|&relay| (relay, self.get(relay)));
+        entries.filter(|(_, destination)| destination.is_open)
     }
 
     pub(super) fn record_offer(&mut self, relay: RelayId, transit_bytes: u64, now: Instant) {
@@ -81,7 +115,7 @@ impl Destinations {
         destination.transit_bytes -= transit_bytes;
         if let Some(duration) = duration {
             destination.moved_count += 1;
-            destination.refusal_count = 0;
+            (destination.refusal_count, destination.first_refusal_time) = (0, None);
             destination.min_duration =
                 Some(destination.min_duration.unwrap_or(duration).min(duration));
             // The window triples in the time of one move, until it carries the rate of a near relay.
@@ -89,12 +123,19 @@ impl Destinations {
             destination.extra_move_count = (destination.extra_move_count + 2).min(max_count);
         } else {
             destination.refusal_count = destination.refusal_count.saturating_add(1);
+            destination.first_refusal_time =
+                destination.first_refusal_time.or(destination.last_offer_time);
             destination.extra_move_count /= 2;
         }
     }
 }
 
 impl Destination {
+    /// Refusing destinations come last, and take turns.
+    fn get_order(&self) -> (Option<Instant>, bool, usize) {
+        (self.last_offer_time.filter(|_| self.is_refusing()), !self.has_capacity(), self.get_load())
+    }
+
     pub fn get_load(&self) -> usize {
         self.moved_count + self.pending_count
     }
@@ -124,3 +165,5 @@ const NEAR_MOVE_DURATION: Duration = Duration::from_millis(80);
 const MAX_WINDOW_SCALE: usize = 16;
 const REFUSAL_THRESHOLD: u32 = 3;
 const REFUSAL_RETENTION: Duration = Duration::from_mins(5);
+/// Covers the restart of a successor, and ends before the drain counts as stalled.
+const SUCCESSOR_TIMEOUT: Duration = Duration::from_secs(30);

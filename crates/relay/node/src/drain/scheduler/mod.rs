@@ -16,6 +16,7 @@ use vireo_protocol::{AccountId, RelayId, StandbyPreferences};
 
 use self::destinations::Destination;
 pub(crate) use self::destinations::Destinations;
+pub use self::destinations::Tier;
 
 /// An offer to send.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -201,6 +202,7 @@ impl PartitionScheduler {
                 && candidate.choose_destination(destinations, fallback).is_some_and(
                     |(best_home, best)| {
                         is_preferred(home) == is_preferred(best_home)
+                            && (is_preferred(home) || destination.tier == best.tier)
                             && destination.get_load() < best.get_load() + MAX_IMBALANCE
                     },
                 )

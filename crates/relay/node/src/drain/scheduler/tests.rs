@@ -21,6 +21,45 @@ fn accounts_spread_evenly_within_the_window_limits() {
 }
 
 #[test]
+fn accounts_go_to_the_first_tier_that_accepts_them() {
+    let tiers = [Tier::Successor, Tier::Open, Tier::Open, Tier::LastResort];
+    // The first `refusing_count` relays ignore every offer.
+    for (refusing_count, expected, min_seconds) in
+        [(0, [100, 0, 0, 0], 0), (1, [0, 50, 50, 0], 30), (3, [0, 0, 0, 100], 34)]
+    {
+        let start_time = Instant::now();
+        let (mut scheduler, mut destinations) =
+            (PartitionScheduler::new(start_time), Destinations::default());
+        let (mut remaining, mut moves) = (create_page(100, &[], 0), Vec::new());
+        for summary in &mut remaining {
+            summary.standby_preferences = Some(StandbyPreferences::default());
+        }
+        for seconds in 0..45 {
+            let now = start_time + Duration::from_secs(seconds);
+            for account in scheduler.list_due_accounts(now) {
+                scheduler.handle_state(account, AccountState::Active, &mut destinations, now);
+            }
+            let relays = (1..).map(|home| RelayId([home; 32])).zip(tiers).take(tiers.len());
+            destinations.set_open_relays(relays.collect(), now);
+            if scheduler.needs_page(now) {
+                scheduler.handle_page(remaining.clone(), now);
+                scheduler.handle_page(Vec::new(), now);
+            }
+            for offer in poll_offers(&mut scheduler, &mut destinations, now) {
+                if offer.destination.0[0] > refusing_count {
+                    assert!(seconds >= min_seconds, "{offer:?} after {seconds} s");
+                    let state = AccountState::Departed;
+                    scheduler.handle_state(offer.account, state, &mut destinations, now);
+                    remaining.retain(|summary| summary.account != offer.account);
+                    moves.push(offer);
+                }
+            }
+        }
+        assert_eq!(count_by_destination(&moves), expected);
+    }
+}
+
+#[test]
 fn window_holds_more_small_accounts_than_large_ones_and_reopens_as_they_leave() {
     let homes = Vec::from_iter(1..=16);
     for (timeline_bytes, expected_count) in [(4 << 10, 256), (128 << 10, 128), (1 << 30, 64)] {
@@ -194,7 +233,10 @@ fn create_scheduler_with_timelines(
 
 fn create_destinations(homes: impl IntoIterator<Item = u8>, now: Instant) -> Destinations {
     let mut destinations = Destinations::default();
-    destinations.set_open_relays(homes.into_iter().map(|home| RelayId([home; 32])).collect(), now);
+    destinations.set_open_relays(
+        homes.into_iter().map(|home| (RelayId([home; 32]), Tier::Open)).collect(),
+        now,
+    );
     destinations
 }
 
