@@ -53,7 +53,8 @@ impl Client {
     }
 
     /// Creates a profile in `options.directory` and registers a new account at `relay_url`. Repeating an
-    /// interrupted call finishes it.
+    /// interrupted call finishes it. At another relay, the repetition creates another account unless
+    /// the first is known to be registered.
     pub async fn create(
         options: impl Into<ClientOptions>,
         relay_url: &str,
@@ -61,28 +62,30 @@ impl Client {
         on_progress: ProgressCallback<'_>,
     ) -> Result<Self> {
         let url = relay_url.parse()?;
-        let profile = IncompleteProfile::create(options.into(), None, None).await?;
+        let mut profile = IncompleteProfile::create(options.into(), None, None).await?;
         let (federation, home) = discover_federation(&url, &profile.options, on_progress).await?;
+        let registered_home = profile.reserve_first_home(&federation, home).await?;
         let account_key =
             SecretKey::from_seed(profile.identity.account_seed.ok_or(Error::MissingAccountKey)?);
         let account = profile.identity.account;
         let devices =
             DeviceList { account, version: 1, devices: vec![profile.identity.to_device()] };
-        let placement = federation.sign_initial_placement(
-            &account_key,
-            Route::new(account, home),
-            devices.clone(),
-        );
-        let route = match federation.place_account(placement, invite, on_progress).await {
-            // An interrupted call registered the account at another relay.
-            Err(Error::Refused(ApiError {
-                code: ErrorCode::RouteConflict,
-                route: Some(route),
-                ..
-            })) => verify_route(&federation, account, *route)?,
-            result => result?,
+        let home = if let Some(home) = registered_home {
+            home
+        } else {
+            let route = Route::new(account, home);
+            let placement = federation.sign_initial_placement(&account_key, route, devices.clone());
+            match federation.place_account(placement, invite, on_progress).await {
+                // An interrupted call of an earlier release registered the account at another relay.
+                Err(Error::Refused(ApiError {
+                    code: ErrorCode::RouteConflict,
+                    route: Some(route),
+                    ..
+                })) => verify_route(&federation, account, *route)?.home,
+                result => result?.home,
+            }
         };
-        let location = Location::new(&federation, route.home, RouteRank::default());
+        let location = Location::new(&federation, home, RouteRank::default());
         profile.complete(location, account_key.sign(federation.id(), devices)).await
     }
 

@@ -7,6 +7,7 @@ mod contacts;
 mod conversations;
 mod devices;
 pub(crate) mod ephemerals;
+mod first_home;
 mod key_export;
 pub(crate) mod link;
 mod outcomes;
@@ -251,11 +252,7 @@ impl IncompleteProfile {
                     delete_abandoned_state(database)?;
                     Ok(Identity { account_seed, ..create_identity(database, account, None)? })
                 }
-                (_, None) => {
-                    delete_abandoned_state(database)?;
-                    let account_key = SecretKey::generate();
-                    create_identity(database, account_key.to_id(), Some(account_key.to_seed()))
-                }
+                (_, None) => create_account_identity(database),
             }
         });
         let identity = identity.await?;
@@ -300,6 +297,13 @@ impl IncompleteProfile {
         client.context.profile.write(UnfinishedCreation::delete).await?;
         Ok(client)
     }
+}
+
+/// Replaces the state of an incomplete profile with the keys of a new account.
+fn create_account_identity(database: &Connection) -> Result<Identity> {
+    delete_abandoned_state(database)?;
+    let account_key = SecretKey::generate();
+    create_identity(database, account_key.to_id(), Some(account_key.to_seed()))
 }
 
 /// Deletes what an unfinished creation, import, recovery or link has stored for another account.
