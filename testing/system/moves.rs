@@ -59,6 +59,8 @@ async fn former_home_refuses_and_supplies_the_newer_route() {
 /// Delivers messages whose acknowledgements are lost, then moves the sender or the recipient to relay 2.
 async fn move_after_lost_acknowledgements(is_sender_moving: bool) {
     let federation = TestFederation::start(3).await;
+    // The partition includes the directory, which a relay needs to finish its first mirror switch.
+    federation.wait_for_descriptors().await;
     let (alice, bob) = (federation.create_account(0).await, federation.create_account(1).await);
     let texts = generate_texts("message", 31);
     let mut keys = vec![alice.deliver_text(bob.id, &texts[0]).await];
