@@ -1,15 +1,19 @@
-//! A model of the proposed mirror copy format 3, in `journal/mirror-copy-format-3.md`. It has no
-//! production code: it checks the design's conditions, and that each is necessary.
+//! A model of mirror copy format 3, in `journal/mirror-copy-format-3.md`. The production rules plan
+//! each image, select the one to restore, and trim the rest.
 //!
-//! Key ranges are independent, so it has one, with one row. The row has a body, which a run may hold
-//! only as the index of the commit that wrote it. A commit is on both disks at once; the mirror model
-//! covers what precedes that.
+//! The store has one row, and each of its files has one version of that row. A commit is on both disks at
+//! once; the mirror model covers what precedes that.
 
 use stateright::{Checker, HasDiscoveries, Model, Property};
+use vireo_mirror_rules::{
+    Coverage, ImagePlan, PackDirectory, PackFile, PackLabel, PackReuse, Part, PartLabel,
+    SegmentCopy, StoredPack,
+};
+use vireo_protocol::mirror::SegmentId;
 
 #[test]
 fn reads_and_the_copy_are_current_through_crashes_and_repeated_losses() {
-    let checker = check_model(Design { commit_count: 3, fault_count: 3, without: None });
+    let checker = check_model(None);
     println!("{} states", checker.unique_state_count());
     checker.assert_properties();
 }
@@ -18,171 +22,112 @@ fn reads_and_the_copy_are_current_through_crashes_and_repeated_losses() {
 fn each_condition_is_necessary() {
     use Condition::*;
     for (condition, expected) in [
-        (ContiguousRuns, READS),
-        (TombstonesInRuns, COPY),
-        (CoverBeforeDrop, COPY),
-        (WaitForRange, READS),
-        (FetchedBelowWritten, READS),
-        (KeepTombstones, READS),
-        (InstallOnce, READS),
-        (SyncBeforeMark, READS),
-        (BaseFromInstalledRange, COPY),
-        (TrimAfterInstallation, COPY),
-        (KeepCopiedBodies, COPY),
+        (ImageNamesItsPacks, COPY),
+        (ImageIndexIsCheckpoint, COPY),
+        (ContentIdHasChecksum, COPY),
+        (UploadWaitsForPages, COPY),
+        (ReadWaitsForPages, READS),
+        (MergeSkipsPartialFiles, READS),
+        (SyncBeforeFinish, READS),
+        (DiscardUnfinishedRestore, READS),
     ] {
-        let checker =
-            check_model(Design { commit_count: 2, fault_count: 2, without: Some(condition) });
-        assert!(checker.discovery(expected).is_some(), "{condition:?}");
+        assert!(check_model(Some(condition)).discovery(expected).is_some(), "{condition:?}");
     }
 }
 
-fn check_model(design: Design) -> impl Checker<Design> {
-    design.checker().finish_when(HasDiscoveries::AnyFailures).spawn_bfs().join()
+fn check_model(without: Option<Condition>) -> impl Checker<Design> {
+    Design { without }.checker().finish_when(HasDiscoveries::AnyFailures).spawn_bfs().join()
 }
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 enum Condition {
-    /// A fetch accepts only runs whose intervals have no gap.
-    ContiguousRuns,
-    /// A run that is no base has the deletions of its interval.
-    TombstonesInRuns,
-    /// A run is deleted only once another covers it.
-    CoverBeforeDrop,
-    /// A read of a range that is not installed waits, unless the row has been written since.
-    WaitForRange,
-    /// A fetched row does not replace a written one.
-    FetchedBelowWritten,
-    /// A compaction keeps the tombstones of a range that is not installed.
-    KeepTombstones,
-    /// A fetch that ends after its range is installed is discarded.
-    InstallOnce,
-    /// The mark of an installed range is durable only after its rows.
-    SyncBeforeMark,
-    /// A base is written only from an installed range.
-    BaseFromInstalledRange,
-    /// The log is trimmed only while every range with bodies is installed.
-    TrimAfterInstallation,
-    /// A new base has each body whose commit has been trimmed.
-    KeepCopiedBodies,
+    /// An image counts only while the mirror has the packs that its label names, and keeps those.
+    ImageNamesItsPacks,
+    /// An image has the index of its files' checkpoint, not of the last commit.
+    ImageIndexIsCheckpoint,
+    /// A restored engine reuses the ids of files that its image lacks.
+    ContentIdHasChecksum,
+    UploadWaitsForPages,
+    ReadWaitsForPages,
+    MergeSkipsPartialFiles,
+    /// The marker of a restore is removed only once the pages are durable.
+    SyncBeforeFinish,
+    /// A start that finds the marker restores again.
+    DiscardUnfinishedRestore,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
-enum Version {
-    /// With the index of its commit.
-    Put(u8),
-    Tombstone,
+/// The index of the commit that has written the row, or `None` if that has deleted it.
+type Version = Option<u8>;
+/// A file, and the version in the pages that the mirror has for it.
+type StoredFile = (File, Option<Version>);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+struct File {
+    id: u8,
+    version: Version,
 }
 
-impl Version {
-    fn to_value(self) -> Option<u8> {
-        match self {
-            Self::Put(index) => Some(index),
-            Self::Tombstone => None,
-        }
-    }
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+enum Pages {
+    Missing,
+    Unsynced,
+    Durable,
+    /// Read as a file without the row.
+    Zeros,
 }
 
-/// The newest version that the commits above `after` and up to `through` have written to a range.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
-struct Run {
-    after: u8,
-    through: u8,
-    row: Option<Version>,
-    has_body: bool,
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+enum Content {
+    /// `None` if the pages are zeros.
+    File(File, Option<Version>),
+    /// The files, oldest first.
+    Image(Vec<File>),
 }
 
-impl Run {
-    fn covers(&self, other: &Self) -> bool {
-        self != other && self.after <= other.after && other.through <= self.through
-    }
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+struct Pack {
+    index: u8,
+    content: Content,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+struct Upload {
+    index: u8,
+    files: Vec<File>,
+    unsent_files: Vec<(File, Pages)>,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
 struct State {
-    /// What each commit, from index 1, has written to the range.
-    commits: Vec<Option<Version>>,
-    /// The runs have the commits up to this index. A restore replays the later ones.
-    cut: u8,
-    /// The mirror has deleted its log up to this index.
+    commits: Vec<Version>,
+    checkpoint_index: u8,
+    /// Oldest first.
+    files: Vec<(File, Pages)>,
+    has_marker: bool,
+    upload: Option<Upload>,
+    /// On the mirror, oldest first.
+    packs: Vec<Pack>,
     trimmed_index: u8,
-    /// On the mirror, sorted.
-    runs: Vec<Run>,
-    /// By a commit that the relay has made or replayed.
-    written: Option<Version>,
-    fetched: Option<u8>,
-    is_fetched_row_unsynced: bool,
-    is_missing: bool,
-    /// The answers that are on their way: one for a read, and one for the background copy.
-    answers: Vec<Option<u8>>,
     fault_count: u8,
-}
-
-impl State {
-    fn find_last_write(&self, after: u8) -> Option<Version> {
-        self.commits[after.into()..].iter().rev().find_map(|version| *version)
-    }
-
-    fn get_true_row(&self) -> Option<u8> {
-        self.find_last_write(0).and_then(Version::to_value)
-    }
-
-    fn read_local_row(&self) -> Option<u8> {
-        self.written.map_or(self.fetched, Version::to_value)
-    }
-
-    fn is_covered(&self, run: &Run) -> bool {
-        self.runs.iter().any(|other| other.covers(run))
-    }
-
-    /// Returns the row at the cut, or none if a run or the body is missing.
-    fn read_runs(&self, runs: &[Run], allows_gaps: bool) -> Option<Option<u8>> {
-        let mut position = self.cut;
-        while position > 0 {
-            match runs.iter().find(|run| run.through == position) {
-                Some(Run { row: Some(Version::Tombstone), .. }) => break,
-                Some(&Run { row: Some(Version::Put(index)), has_body, .. }) => {
-                    return (has_body || index > self.trimmed_index).then_some(Some(index));
-                }
-                Some(run) => position = run.after,
-                None if allows_gaps => position -= 1,
-                None => return None,
-            }
-        }
-        Some(None)
-    }
-
-    fn is_copy_current(&self) -> bool {
-        let replayed = self.find_last_write(self.cut).map(Version::to_value);
-        replayed.or_else(|| self.read_runs(&self.runs, false)) == Some(self.get_true_row())
-    }
+    image_count: u8,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 enum Action {
     Put,
     Delete,
-    WriteOtherRange,
     Checkpoint,
-    /// Merges the run with this index and the one that continues it.
-    Merge(usize),
-    WriteBase {
-        copies_body: bool,
-    },
-    DropRun(usize),
-    TrimLog,
+    Merge,
+    PlanImage { reuses_packs: bool },
+    UploadPack,
+    Trim,
+    Fetch(usize),
+    Finish,
     Crash,
     LoseDisk,
-    /// The mirror withholds the run with this index, if any.
-    StartFetch(Option<usize>),
-    FinishFetch(usize),
-    Sync,
-    Compact,
 }
 
 struct Design {
-    commit_count: usize,
-    /// Crashes and losses of the relay's disk.
-    fault_count: u8,
     without: Option<Condition>,
 }
 
@@ -191,116 +136,244 @@ impl Design {
         self.without != Some(condition)
     }
 
-    /// Returns none if `action` is not enabled.
-    fn apply_action(&self, state: &mut State, action: Action) -> Option<()> {
-        let last_index = state.commits.len() as u8;
-        match action {
-            Action::Put => self.commit_version(state, Some(Version::Put(last_index + 1)))?,
-            Action::Delete => self.commit_version(state, Some(Version::Tombstone))?,
-            Action::WriteOtherRange => self.commit_version(state, None)?,
-            Action::Checkpoint => {
-                require(state.cut < last_index)?;
-                let mut row = state.find_last_write(state.cut);
-                row.take_if(|row| {
-                    *row == Version::Tombstone && !self.has(Condition::TombstonesInRuns)
-                });
-                state.runs.push(Run {
-                    after: state.cut,
-                    through: last_index,
-                    row,
-                    has_body: false,
-                });
-                state.cut = last_index;
-            }
-            Action::Merge(index) => {
-                let older =
-                    *state.runs.get(index).filter(|run| run.after > 0 && !state.is_covered(run))?;
-                let is_next = |run: &&Run| run.after == older.through && !state.is_covered(run);
-                let newer = *state.runs.iter().find(is_next)?;
-                state.runs.push(Run { after: older.after, row: newer.row.or(older.row), ..newer });
-            }
-            Action::WriteBase { copies_body } => {
-                require(state.cut == last_index && last_index > 0)?;
-                require(!state.is_missing || !self.has(Condition::BaseFromInstalledRange))?;
-                let (value, through) = (state.read_local_row(), state.cut);
-                let is_trimmed = value.is_some_and(|index| index <= state.trimmed_index);
-                let has_body = value.is_some()
-                    && (copies_body || (is_trimmed && self.has(Condition::KeepCopiedBodies)));
-                // It replaces a base of the same interval atomically.
-                state.runs.retain(|run| (run.after, run.through) != (0, through));
-                state.runs.push(Run { after: 0, through, row: value.map(Version::Put), has_body });
-            }
-            Action::DropRun(index) => {
-                require(
-                    state.is_covered(state.runs.get(index)?)
-                        || !self.has(Condition::CoverBeforeDrop),
-                )?;
-                state.runs.remove(index);
-            }
-            Action::TrimLog => {
-                let index = state.trimmed_index + 1;
-                require(index <= state.cut)?;
-                require(!state.is_missing || !self.has(Condition::TrimAfterInstallation))?;
-                let has_copy = |run: &Run| run.has_body && run.row == Some(Version::Put(index));
-                // The newest base must have the body, because it covers the others.
-                let base = state.runs.iter().rfind(|run| run.after == 0);
-                require(state.read_local_row() != Some(index) || base.is_some_and(has_copy))?;
-                state.trimmed_index = index;
-            }
-            Action::Crash | Action::LoseDisk => {
-                require(state.fault_count < self.fault_count)?;
-                state.fault_count += 1;
-                state.answers.clear();
-                if std::mem::take(&mut state.is_fetched_row_unsynced) {
-                    (state.fetched, state.is_missing) = (None, self.has(Condition::SyncBeforeMark));
-                }
-                if action == Action::LoseDisk {
-                    let replayed = state.find_last_write(state.cut);
-                    (state.written, state.fetched, state.is_missing) = (replayed, None, true);
-                }
-            }
-            Action::StartFetch(withheld_index) => {
-                require(state.is_missing && state.answers.len() < 2)?;
-                let mut runs = state.runs.clone();
-                if let Some(index) = withheld_index {
-                    runs.remove(index);
-                }
-                state.answers.push(state.read_runs(&runs, !self.has(Condition::ContiguousRuns))?);
-            }
-            Action::FinishFetch(index) => {
-                let row = state.answers.remove(index);
-                if state.is_missing || !self.has(Condition::InstallOnce) {
-                    (state.fetched, state.is_fetched_row_unsynced, state.is_missing) =
-                        (row, true, false);
-                    state
-                        .written
-                        .take_if(|_| row.is_some() && !self.has(Condition::FetchedBelowWritten));
-                }
-            }
-            Action::Sync => state.is_fetched_row_unsynced = false,
-            Action::Compact => {
-                let is_installed = !state.is_missing && !state.is_fetched_row_unsynced;
-                require(is_installed || !self.has(Condition::KeepTombstones))?;
-                require(state.written == Some(Version::Tombstone))?;
-                (state.written, state.fetched) = (None, None);
-            }
-        }
-        state.runs.sort();
-        state.runs.dedup();
-        Some(())
+    fn describe_file(&self, File { id, version }: File) -> PackFile {
+        let checksum = version.filter(|_| self.has(Condition::ContentIdHasChecksum)).unwrap_or(0);
+        PackFile::from_content(&[id, checksum])
     }
 
-    fn commit_version(&self, state: &mut State, version: Option<Version>) -> Option<()> {
-        require(state.commits.len() < self.commit_count)?;
-        state.commits.push(version);
-        state.written = version.or(state.written);
-        Some(())
+    fn create_directory(&self, pack: &Pack) -> PackDirectory {
+        PackDirectory(vec![match &pack.content {
+            Content::File(file, _) => self.describe_file(*file),
+            Content::Image(_) => PackFile::from_content(format!("{pack:?}").as_bytes()),
+        }])
+    }
+
+    /// The id of a part is its index in `state.packs`.
+    fn list_copies(&self, state: &State) -> [SegmentCopy; 1] {
+        let create_part = |(id, pack): (usize, &Pack)| {
+            let image = match &pack.content {
+                Content::File(..) => None,
+                Content::Image(files) => {
+                    let files = files.iter().filter(|_| self.has(Condition::ImageNamesItsPacks));
+                    Some(
+                        files
+                            .map(|&file| PackDirectory(vec![self.describe_file(file)]).compute_id())
+                            .collect(),
+                    )
+                }
+            };
+            let id_of_pack = self.create_directory(pack).compute_id();
+            let pack_label = PackLabel { id: id_of_pack, page_count: 2, expired_index: 0, image };
+            let label = PartLabel {
+                index: pack.index.into(),
+                pack: Some(pack_label),
+                ..PartLabel::default()
+            };
+            Part { id: id as u64, byte_count: 1, label }
+        };
+        [SegmentCopy {
+            mirror_index: 0,
+            segment: SegmentId(1),
+            epoch: 1,
+            first_index: u64::from(state.trimmed_index) + 1,
+            last_index: state.commits.len() as u64,
+            log_bytes: 0,
+            parts: state.packs.iter().enumerate().map(create_part).collect(),
+            is_damaged: false,
+        }]
+    }
+
+    /// Returns the index and the files of the image that a restore uses, each with its pages' content.
+    fn read_copy(&self, state: &State) -> Option<(u8, Vec<StoredFile>)> {
+        let copies = self.list_copies(state);
+        let coverage = Coverage::compute(&copies, state.commits.len() as u64);
+        require(coverage.is_complete)?;
+        let contents =
+            coverage.parts.iter().map(|(_, part)| &state.packs[part.id as usize].content);
+        let files = contents.clone().find_map(|content| match content {
+            Content::Image(files) => Some(&files[..]),
+            Content::File(..) => None,
+        });
+        let read_file = |&file: &File| {
+            contents.clone().find_map(|content| match *content {
+                Content::File(stored, pages)
+                    if self.describe_file(stored) == self.describe_file(file) =>
+                {
+                    Some((file, pages))
+                }
+                _ => None,
+            })
+        };
+        let files = files.unwrap_or_default().iter().map(read_file).collect::<Option<_>>()?;
+        Some((coverage.checkpoint_index as u8, files))
+    }
+
+    fn is_copy_current(&self, state: &State) -> bool {
+        self.read_copy(state).is_some_and(|(index, files)| {
+            let logged = state.commits[usize::from(index)..].last().copied();
+            logged.or(files.iter().rev().find_map(|file| file.1)).flatten() == state.get_true_row()
+        })
     }
 
     fn is_read_true(&self, state: &State) -> bool {
-        let waits =
-            state.is_missing && state.written.is_none() && self.has(Condition::WaitForRange);
-        waits || state.read_local_row() == state.get_true_row()
+        let mut files = state.files.iter().rev();
+        let newest = files.find(|(_, pages)| match pages {
+            Pages::Missing => self.has(Condition::ReadWaitsForPages),
+            pages => *pages != Pages::Zeros,
+        });
+        state.commits.len() > usize::from(state.checkpoint_index)
+            || newest.is_some_and(|(_, pages)| *pages == Pages::Missing)
+            || newest.and_then(|(file, _)| file.version) == state.get_true_row()
+    }
+
+    fn apply_action(&self, state: &mut State, action: Action) -> Option<()> {
+        let last_index = state.commits.len() as u8;
+        match action {
+            Action::Put | Action::Delete => {
+                require(last_index < MAX_COMMIT_COUNT)?;
+                state.commits.push((action == Action::Put).then_some(last_index + 1));
+            }
+            Action::Checkpoint => state.write_checkpoint()?,
+            Action::Merge => {
+                let is_partial = state.files.iter().any(|file| file.1 == Pages::Missing);
+                require(
+                    state.files.len() > 1
+                        && !(is_partial && self.has(Condition::MergeSkipsPartialFiles)),
+                )?;
+                let id = state.get_next_id();
+                let files = std::mem::take(&mut state.files).into_iter();
+                let newest =
+                    files.rev().find(|file| matches!(file.1, Pages::Unsynced | Pages::Durable));
+                let version = newest.and_then(|(file, _)| file.version);
+                state.files.extend(version.map(|_| (File { id, version }, Pages::Durable)));
+            }
+            Action::PlanImage { reuses_packs } => {
+                require(state.image_count < MAX_IMAGE_COUNT)?;
+                state.image_count += 1;
+                state.upload = Some(self.plan_image(state, reuses_packs));
+            }
+            Action::UploadPack => {
+                let mut upload = state.upload.take()?;
+                let content = match upload.unsent_files.pop() {
+                    Some((file, pages)) => {
+                        require(
+                            pages != Pages::Missing || !self.has(Condition::UploadWaitsForPages),
+                        )?;
+                        state.upload = Some(upload.clone());
+                        Content::File(
+                            file,
+                            matches!(pages, Pages::Unsynced | Pages::Durable)
+                                .then_some(file.version),
+                        )
+                    }
+                    None => Content::Image(upload.files),
+                };
+                state.packs.push(Pack { index: upload.index, content });
+            }
+            // The relay also keeps the packs of an upload and of a restore, which only saves work.
+            Action::Trim => {
+                let copies = self.list_copies(state);
+                let trim =
+                    Coverage::compute(&copies, last_index.into()).list_trims(&copies).pop()?;
+                let mut ids = 0..;
+                state.packs.retain(|_| !trim.part_ids.contains(&ids.next().unwrap()));
+                state.trimmed_index = trim.through_index as u8;
+            }
+            Action::Fetch(index) => {
+                let (file, pages) = state.files[index];
+                require(pages == Pages::Missing)?;
+                state.files[index].1 = Pages::Unsynced;
+                let unsent_files =
+                    state.upload.iter_mut().flat_map(|upload| &mut upload.unsent_files);
+                unsent_files
+                    .filter(|unsent| unsent.0 == file)
+                    .for_each(|unsent| unsent.1 = Pages::Unsynced);
+            }
+            Action::Finish => {
+                require(
+                    state.has_marker && state.files.iter().all(|file| file.1 != Pages::Missing),
+                )?;
+                state.has_marker = false;
+                if self.has(Condition::SyncBeforeFinish) {
+                    state.replace_pages(Pages::Unsynced, Pages::Durable);
+                }
+            }
+            Action::Crash | Action::LoseDisk => {
+                require(state.fault_count < MAX_FAULT_COUNT)?;
+                (state.fault_count, state.upload) = (state.fault_count + 1, None);
+                if action == Action::LoseDisk
+                    || (state.has_marker && self.has(Condition::DiscardUnfinishedRestore))
+                {
+                    let (index, files) = self.read_copy(state)?;
+                    state.files =
+                        files.into_iter().map(|(file, _)| (file, Pages::Missing)).collect();
+                    (state.checkpoint_index, state.has_marker) = (index, true);
+                    // The replayed log becomes tables.
+                    _ = state.write_checkpoint();
+                } else {
+                    state.replace_pages(Pages::Unsynced, Pages::Zeros);
+                    state.replace_pages(Pages::Missing, Pages::Zeros);
+                }
+            }
+        }
+        Some(())
+    }
+
+    fn plan_image(&self, state: &State, reuses_packs: bool) -> Upload {
+        let [copy] = self.list_copies(state);
+        let directories =
+            Vec::from_iter(state.packs.iter().map(|pack| self.create_directory(pack)));
+        let stored_packs =
+            Vec::from_iter(copy.parts.iter().zip(&directories).map(|(part, directory)| {
+                StoredPack {
+                    epoch: copy.epoch,
+                    label: part.label.pack.as_ref().unwrap(),
+                    directory,
+                }
+            }));
+        let files =
+            Vec::from_iter(state.files.iter().map(|&(file, _)| (self.describe_file(file), 0)));
+        let min_epoch = copy.epoch + u64::from(!reuses_packs);
+        let plan = ImagePlan::compute(
+            &files,
+            &stored_packs,
+            PackReuse::Efficient { min_epoch, expired_index: 0 },
+        );
+        Upload {
+            index: match self.has(Condition::ImageIndexIsCheckpoint) {
+                true => state.checkpoint_index,
+                false => state.commits.len() as u8,
+            },
+            files: state.files.iter().map(|&(file, _)| file).collect(),
+            unsent_files: plan
+                .new_packs
+                .concat()
+                .into_iter()
+                .map(|index| state.files[index])
+                .collect(),
+        }
+    }
+}
+
+impl State {
+    fn get_true_row(&self) -> Version {
+        self.commits.last().copied().flatten()
+    }
+
+    fn get_next_id(&self) -> u8 {
+        self.files.iter().map(|(file, _)| file.id + 1).max().unwrap_or(0)
+    }
+
+    fn write_checkpoint(&mut self) -> Option<()> {
+        require(self.commits.len() > usize::from(self.checkpoint_index))?;
+        self.files
+            .push((File { id: self.get_next_id(), version: self.get_true_row() }, Pages::Durable));
+        self.checkpoint_index = self.commits.len() as u8;
+        Some(())
+    }
+
+    fn replace_pages(&mut self, from: Pages, to: Pages) {
+        self.files.iter_mut().filter(|file| file.1 == from).for_each(|file| file.1 = to);
     }
 }
 
@@ -314,13 +387,9 @@ impl Model for Design {
 
     fn actions(&self, state: &State, actions: &mut Vec<Action>) {
         use Action::*;
-        actions.extend([Put, Delete, WriteOtherRange, Checkpoint, TrimLog, Crash, LoseDisk]);
-        actions.extend([StartFetch(None), Sync, Compact]);
-        actions.extend([false, true].map(|copies_body| WriteBase { copies_body }));
-        actions.extend((0..state.answers.len()).map(FinishFetch));
-        for index in 0..state.runs.len() {
-            actions.extend([Merge(index), DropRun(index), StartFetch(Some(index))]);
-        }
+        actions.extend([Put, Delete, Checkpoint, Merge, UploadPack, Trim, Finish, Crash, LoseDisk]);
+        actions.extend([false, true].map(|reuses_packs| PlanImage { reuses_packs }));
+        actions.extend((0..state.files.len()).map(Fetch));
     }
 
     fn next_state(&self, state: &State, action: Action) -> Option<State> {
@@ -331,12 +400,11 @@ impl Model for Design {
     fn properties(&self) -> Vec<Property<Self>> {
         vec![
             Property::always(READS, Self::is_read_true),
-            Property::always(COPY, |_, state: &State| state.is_copy_current()),
-            Property::sometimes(COMPLETION, |design: &Self, state: &State| {
-                let is_restored = !state.is_missing && state.fetched.is_some();
-                is_restored
-                    && state.fault_count == design.fault_count
-                    && state.trimmed_index == state.cut
+            Property::always(COPY, Self::is_copy_current),
+            Property::sometimes(COMPLETION, |_, state: &State| {
+                let has_image_only =
+                    state.trimmed_index == MAX_COMMIT_COUNT && state.files.len() > 1;
+                has_image_only && state.fault_count == MAX_FAULT_COUNT && !state.has_marker
             }),
         ]
     }
@@ -346,6 +414,9 @@ fn require(condition: bool) -> Option<()> {
     condition.then_some(())
 }
 
+const MAX_COMMIT_COUNT: u8 = 3;
+const MAX_FAULT_COUNT: u8 = 2;
+const MAX_IMAGE_COUNT: u8 = 2;
 const READS: &str = "a read waits, or returns the newest row";
-const COPY: &str = "the mirror alone has the newest rows";
-const COMPLETION: &str = "a restore completes after the last fault, with a trimmed log";
+const COPY: &str = "the mirror alone has the newest row";
+const COMPLETION: &str = "the store is complete after the last fault, and the log is trimmed";

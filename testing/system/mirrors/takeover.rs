@@ -44,6 +44,19 @@ async fn accounts_move_after_the_delay_with_mail_outbox_and_keys() {
 }
 
 #[tokio::test]
+async fn account_is_exported_from_an_image_and_the_later_commits() {
+    let federation = start_federation(|_| {}).await;
+    let mut messages = MessageLog::create(&federation).await;
+    messages.save_messages(50, 3000).await;
+    super::on_demand::replace_log_with_image(&federation).await;
+    messages.save_messages(5, 300).await;
+    let _fault = federation.inject_relay_fault(Fault::DiskErase, 0).await;
+    start_takeover(&federation).await;
+    messages.account.move_to(federation.get_relay(1).id).await.unwrap();
+    messages.assert_complete().await;
+}
+
+#[tokio::test]
 async fn relay_that_returns_keeps_only_the_accounts_that_have_not_left() {
     let federation = start_federation(|_| {}).await;
     let (mut moving, mut remaining) =

@@ -41,18 +41,20 @@ pub fn create_registry() -> Registry {
 
 /// Serves `/metrics`, `/healthz` and `/readyz` until the future is dropped.
 ///
-/// An error of `check_readiness` is the body of a 503 response to `/readyz`.
+/// An error of `check_readiness` is the body of a 503 response to `/readyz`. A warning is appended to
+/// the body of a 200 response.
 pub async fn serve_metrics(
     mut listener: TcpListener,
     registry: impl Into<Arc<Registry>>,
-    check_readiness: impl Fn() -> Result<(), String> + Send + Sync + 'static,
+    check_readiness: impl Fn() -> Result<Option<String>, String> + Send + Sync + 'static,
 ) -> io::Result<()> {
     let (registry, check_readiness) = (registry.into(), Arc::new(check_readiness));
     let get_metrics =
         move || async move { ([(header::CONTENT_TYPE, CONTENT_TYPE)], encode_metrics(&registry)) };
     let get_readiness = move || async move {
         match check_readiness() {
-            Ok(()) => (StatusCode::OK, "ready\n".to_owned()),
+            Ok(None) => (StatusCode::OK, "ready\n".to_owned()),
+            Ok(Some(warning)) => (StatusCode::OK, format!("ready; {warning}\n")),
             Err(reason) => (StatusCode::SERVICE_UNAVAILABLE, reason + "\n"),
         }
     };

@@ -15,7 +15,7 @@ async fn endpoints_report_current_values() {
     register_counter_fn(&mut registry, "events", "Events", move || get_count().into());
     let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
     let address = listener.local_addr().unwrap();
-    let check_readiness = move || if get_count() > 0 { Ok(()) } else { Err("starting".into()) };
+    let check_readiness = move || if get_count() > 0 { Ok(None) } else { Err("starting".into()) };
     tokio::spawn(serve_metrics(listener, registry, check_readiness));
 
     assert!(get_response(address, "/healthz").await.contains(" 200 "));

@@ -20,6 +20,10 @@ pub const MAX_MIRROR_ADDRESS_BYTES: usize = 260;
 pub const MAX_BLOCK_BYTES: usize = 256 << 10;
 /// A frame ends with the block that reaches this length.
 pub const FRAME_BLOCK_BYTES: usize = 512 << 10;
+/// The plaintext of each block of a part that [`MirrorRequest::ReadPages`] reads.
+pub const PAGE_BYTES: usize = 8 << 10;
+/// Maximum number of pages in one [`MirrorRequest::ReadPages`].
+pub const MAX_READ_PAGE_COUNT: usize = FRAME_BLOCK_BYTES / PAGE_BYTES;
 /// Maximum length of a note: a lease with 1,024 withdrawn boots.
 pub const MAX_NOTE_BYTES: usize = 16 << 10;
 /// Maximum length of a frame.
@@ -178,6 +182,15 @@ pub struct Block {
 }
 
 impl Block {
+    /// The ciphertext of a page: its plaintext, the tag and the keyed hash.
+    pub const PAGE_CIPHERTEXT_BYTES: usize = PAGE_BYTES + 32;
+
+    /// Returns a block without a position. All pages have one length, so a mirror finds each by its index.
+    pub fn from_page(ciphertext: Vec<u8>) -> Self {
+        let header = BlockHeader { index: 0, number: 0, is_last: true, previous_hash: 0, hash: 0 };
+        Self { header, ciphertext: ciphertext.into() }
+    }
+
     /// Returns a bound on the block's length in a frame or in a file.
     pub fn get_max_encoded_length(&self) -> usize {
         self.ciphertext.len() + 72
@@ -285,6 +298,26 @@ pub enum MirrorRequest {
     ReadNote,
     /// Continues an unsealed segment after a reboot of either side. Answered with `Reopened`.
     Reopen(Reopening),
+    /// Answered with one `Blocks`. Since version 4.
+    ReadPages {
+        /// At most [`MAX_READ_PAGE_COUNT`] pages in all.
+        reads: Vec<PageRead>,
+        /// Whether a request of a user waits for them. They then share the bandwidth of commits.
+        is_urgent: bool,
+    },
+}
+
+/// Consecutive blocks of a part that consists of [pages](Block::from_page).
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct PageRead {
+    /// The segment.
+    pub segment: SegmentId,
+    /// The part.
+    pub part_id: u64,
+    /// The index of the first block.
+    pub first_page: u64,
+    /// The number of blocks.
+    pub page_count: u32,
 }
 
 /// The argument of [`MirrorRequest::Reopen`].

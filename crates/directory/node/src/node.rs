@@ -61,6 +61,7 @@ pub async fn run(config: DirectoryConfig, shutdown: CancellationToken) -> Result
                 .subscribe_status()
                 .borrow()
                 .check_readiness()
+                .map(|()| None)
                 .map_err(|error| error.to_string())
         };
         serve_metrics(listener, registry, check_readiness).await

@@ -191,8 +191,8 @@ impl Service {
     }
 }
 
-/// Appends, maintenance and a probe, and the same again during a switch.
-const MAX_SOURCE_CONNECTION_COUNT: usize = 6;
+/// Appends, maintenance and a probe, and the same again during a switch. A restore adds five.
+const MAX_SOURCE_CONNECTION_COUNT: usize = 11;
 /// A source is one epoch ahead at most. The margin spares a switch the read of the register.
 const MAX_EPOCH_LEAD: u64 = 16;
 const MAX_REGISTRATION_AGE: Duration = Duration::from_secs(1);

@@ -5,17 +5,20 @@
 use std::collections::BTreeMap;
 use std::fs::File;
 use std::io::{self, BufReader, ErrorKind, Read};
+use std::num::NonZeroU64;
 use std::ops::Range;
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 
+use rustix::fs::{Advice, fadvise};
 use vireo_mirror_rules::{BlockLayout, FileExtent};
-use vireo_protocol::mirror::{Block, FRAME_BLOCK_BYTES, MAX_MIRROR_FRAME_BYTES};
+use vireo_protocol::mirror::{Block, FRAME_BLOCK_BYTES, MAX_MIRROR_FRAME_BYTES, PageRead};
 use vireo_protocol::{decode, encode};
 use xxhash_rust::xxh3::xxh3_64;
 
 pub(crate) const FILE_PREFIX: &str = "blocks-";
 const PREFIX_BYTES: usize = 12;
+const TRUNCATED: &str = "the file is truncated";
 
 pub(crate) fn get_file_path(directory: &Path, file: u64) -> PathBuf {
     directory.join(format!("{FILE_PREFIX}{file}"))
@@ -31,6 +34,64 @@ pub(crate) fn encode_block(block: &Block, output: &mut Vec<u8>) {
     let (prefix, encoded) = output[start..].split_at_mut(PREFIX_BYTES);
     prefix[..4].copy_from_slice(&(encoded.len() as u32).to_le_bytes());
     prefix[4..].copy_from_slice(&xxh3_64(encoded).to_le_bytes());
+}
+
+/// Reads consecutive pages of parts. The kernel reads ahead for all of them, so that their disk reads overlap.
+///
+/// Returns the index of the read that has failed with its error.
+pub(crate) fn read_pages(
+    directory: &Path,
+    reads: &[PageRead],
+) -> Result<Vec<Block>, (usize, io::Error)> {
+    let stride = get_page_stride();
+    let open_file = |(index, read): (usize, &PageRead)| {
+        let file =
+            File::open(get_file_path(directory, read.part_id)).map_err(|error| (index, error))?;
+        let length = NonZeroU64::new(u64::from(read.page_count) * stride);
+        // This is only a hint, and the read reports any error.
+        _ = fadvise(&file, read.first_page * stride, length, Advice::WillNeed);
+        Ok(file)
+    };
+    let files: Vec<File> = reads.iter().enumerate().map(open_file).collect::<Result<_, _>>()?;
+    let (mut blocks, mut buffer) = (Vec::new(), Vec::new());
+    for (index, (read, file)) in reads.iter().zip(files).enumerate() {
+        let create_error = |cause: String| {
+            (
+                index,
+                io::Error::new(
+                    ErrorKind::InvalidData,
+                    format!("from page {}: {cause}", read.first_page),
+                ),
+            )
+        };
+        buffer.resize(read.page_count as usize * stride as usize, 0);
+        file.read_exact_at(&mut buffer, read.first_page * stride).map_err(|error| {
+            match error.kind() {
+                ErrorKind::UnexpectedEof => create_error(TRUNCATED.to_owned()),
+                _ => create_error(error.to_string()),
+            }
+        })?;
+        for stored in buffer.chunks(stride as usize) {
+            let (prefix, encoded) = stored.split_at(PREFIX_BYTES);
+            let block = decode_block(&prefix[4..], encoded);
+            blocks.push(block.map_err(|error| create_error(error.to_string()))?);
+        }
+    }
+    Ok(blocks)
+}
+
+/// Returns the stored length of a page.
+pub(crate) fn get_page_stride() -> u64 {
+    (PREFIX_BYTES
+        + encode(&(Block::from_page(Vec::new()).header, Block::PAGE_CIPHERTEXT_BYTES)).len()
+        + Block::PAGE_CIPHERTEXT_BYTES) as u64
+}
+
+fn decode_block(checksum: &[u8], encoded: &[u8]) -> io::Result<Block> {
+    if xxh3_64(encoded).to_le_bytes() != checksum {
+        return Err(io::Error::new(ErrorKind::InvalidData, "checksum mismatch"));
+    }
+    decode(encoded).map_err(io::Error::other)
 }
 
 /// By offset: the parts of a file that are not written yet.
@@ -65,7 +126,7 @@ impl BlockReader {
         while self.offset < end_offset {
             let (block, _) = self.read_block().map_err(|error| {
                 let cause = match error.kind() {
-                    ErrorKind::UnexpectedEof => "the file is truncated".to_owned(),
+                    ErrorKind::UnexpectedEof => TRUNCATED.to_owned(),
                     ErrorKind::NotFound => "the file is missing".to_owned(),
                     // A failure to open it, such as for lack of descriptors, is no damage.
                     _ if self.input.get_ref().file.is_none() => return error,
@@ -95,12 +156,10 @@ impl BlockReader {
         let mut encoded =
             vec![0; (u32::from_le_bytes(length) as usize).min(MAX_MIRROR_FRAME_BYTES)];
         self.input.read_exact(&mut encoded)?;
-        if xxh3_64(&encoded).to_le_bytes() != checksum {
-            return Err(io::Error::new(ErrorKind::InvalidData, "checksum mismatch"));
-        }
+        let block = decode_block(&checksum, &encoded)?;
         let start = self.offset;
         self.offset += (PREFIX_BYTES + encoded.len()) as u64;
-        Ok((decode(&encoded).map_err(io::Error::other)?, start..self.offset))
+        Ok((block, start..self.offset))
     }
 }
 

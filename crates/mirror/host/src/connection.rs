@@ -142,9 +142,7 @@ impl Connection<'_> {
         }
         let answer = MirrorResponse::Synced { sequence, append_count };
         self.pending_answers.push_back((service.start_sync()?, answer));
-        let delay =
-            service.bandwidth.borrow_mut().record_append(self.source, byte_count, Instant::now());
-        self.report_throttling(delay).await?;
+        self.limit_urgent_transfer(byte_count).await?;
         Ok(next_request)
     }
 
@@ -193,6 +191,9 @@ impl Connection<'_> {
             MirrorRequest::WritePart { handle, blocks } => self.write_part(handle, blocks).await?,
             MirrorRequest::FinishPart { handle, label } => self.finish_part(handle, label).await?,
             MirrorRequest::Read(segment, range) => self.send_range(segment, range).await?,
+            MirrorRequest::ReadPages { reads, is_urgent } => {
+                return self.read_pages(reads, is_urgent).await;
+            }
             MirrorRequest::Trim { handle, segment, through_index, part_ids } => {
                 service.check_admission(source).await?;
                 let rules = &mut service.disk.borrow_mut().rules;
@@ -215,6 +216,16 @@ impl Connection<'_> {
             self.admitted_handle = Some(handle);
         }
         Ok(())
+    }
+
+    /// Accounts for commits or for pages that a request needs, and waits until the next may follow.
+    pub async fn limit_urgent_transfer(&mut self, byte_count: u64) -> anyhow::Result<()> {
+        let delay = self.service.bandwidth.borrow_mut().record_append(
+            self.source,
+            byte_count,
+            Instant::now(),
+        );
+        self.report_throttling(delay).await
     }
 
     /// Accounts for a frame of a part or a read, and waits until the next may follow.

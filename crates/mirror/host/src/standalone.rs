@@ -94,7 +94,8 @@ pub async fn run(config: StandaloneConfig, shutdown: CancellationToken) -> anyho
         let Some(listener) = metrics_listener else { return std::future::pending().await };
         let (mut registry, host) = (create_registry(), host.clone());
         host.register_metrics(&mut registry);
-        serve_metrics(listener, registry, move || host.get_status().error.map_or(Ok(()), Err)).await
+        serve_metrics(listener, registry, move || host.get_status().error.map_or(Ok(None), Err))
+            .await
     };
     let accept_connections = async {
         loop {

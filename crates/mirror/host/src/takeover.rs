@@ -58,7 +58,10 @@ impl Connection<'_> {
             (None, MirrorRequest::Export(_)) => Ok(()),
             (
                 Some(_),
-                MirrorRequest::GetOffer | MirrorRequest::ListSegments | MirrorRequest::Read(..),
+                MirrorRequest::GetOffer
+                | MirrorRequest::ListSegments
+                | MirrorRequest::Read(..)
+                | MirrorRequest::ReadPages { .. },
             ) => Ok(()),
             (Some(export_epoch), &MirrorRequest::Seal { epoch }) if epoch < export_epoch => Ok(()),
             _ => Err(MirrorRefusal::Invalid("an exporter cannot change the relay's data".into())),

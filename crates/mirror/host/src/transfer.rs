@@ -8,11 +8,14 @@ use futures_util::SinkExt;
 use tokio::task::{JoinHandle, spawn_blocking};
 use vireo_mirror_rules::{FileExtent, SegmentKey};
 use vireo_protocol::mirror::{
-    Block, MirrorRefusal, MirrorResponse, ReadRange, SegmentHandle, SegmentId, StoredPart,
+    Block, MAX_READ_PAGE_COUNT, MirrorRefusal, MirrorResponse, PageRead, ReadRange, SegmentHandle,
+    SegmentId, StoredPart,
 };
 use vireo_protocol::{Blob, RelayId};
 
-use crate::block_file::{BlockReader, FILE_PREFIX, encode_block, get_file_path};
+use crate::block_file::{
+    BlockReader, FILE_PREFIX, encode_block, get_file_path, get_page_stride, read_pages,
+};
 use crate::connection::{Connection, sum_block_bytes};
 use crate::service::Service;
 
@@ -100,6 +103,44 @@ impl<'a> Connection<'a> {
             pending_sync: None,
             is_finished: false,
         })
+    }
+
+    pub async fn read_pages(
+        &mut self,
+        reads: Vec<PageRead>,
+        is_urgent: bool,
+    ) -> anyhow::Result<MirrorResponse> {
+        let (service, source, stride) = (self.service, self.source, get_page_stride());
+        let page_count: u64 = reads.iter().map(|read| u64::from(read.page_count)).sum();
+        if page_count > MAX_READ_PAGE_COUNT as u64 || reads.iter().any(|read| read.page_count == 0)
+        {
+            let detail = format!(
+                "each read needs a page, and all have {page_count}, expected at most {MAX_READ_PAGE_COUNT}"
+            );
+            return Err(MirrorRefusal::Invalid(detail).into());
+        }
+        let find_extent = |read: &PageRead| {
+            let disk = service.disk.borrow();
+            let extent = disk
+                .rules
+                .catalog()
+                .find_files((source, read.segment), ReadRange::Part(read.part_id))?
+                .pop()?;
+            let end = read.first_page.checked_add(read.page_count.into())?;
+            (end <= extent.byte_count / stride).then_some(((source, read.segment), extent))
+        };
+        let extents: Vec<_> =
+            reads.iter().map(find_extent).collect::<Option<_>>().ok_or(MirrorRefusal::NotFound)?;
+        match is_urgent {
+            true => self.limit_urgent_transfer(page_count * stride).await?,
+            false => self.limit_bulk_transfer(page_count * stride).await?,
+        }
+        let directory = service.directory.clone();
+        let blocks = spawn_blocking(move || read_pages(&directory, &reads)).await?;
+        let convert_error = |(index, error): (usize, _)| {
+            service.handle_read_error(extents[index].0, extents[index].1, error)
+        };
+        Ok(MirrorResponse::Blocks(blocks.map_err(convert_error)?))
     }
 
     pub async fn send_range(&mut self, segment: SegmentId, range: ReadRange) -> anyhow::Result<()> {

@@ -8,8 +8,12 @@ use bytes::Bytes;
 use ring::aead::{AES_256_GCM, Aad, LessSafeKey, MAX_TAG_LEN, Nonce, UnboundKey};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
-use vireo_protocol::mirror::{Block, BlockHeader, LogPosition, MAX_BLOCK_BYTES, SegmentId};
+use vireo_protocol::mirror::{
+    Block, BlockHeader, LogPosition, MAX_BLOCK_BYTES, PAGE_BYTES, SegmentId,
+};
 use vireo_protocol::{Blob, SecretKey, decode, encode};
+
+use crate::PackId;
 
 /// Extends the hash chains of one relay.
 #[derive(Clone)]
@@ -123,6 +127,45 @@ impl Cipher {
         record.headers.iter().map(encrypt)
     }
 
+    /// Encrypts `content`, filled up with zeros, as page `index` of `pack`.
+    pub fn encrypt_page(&self, pack: PackId, index: u64, content: &[u8]) -> Block {
+        assert!(
+            content.len() <= PAGE_BYTES,
+            "content has {} bytes, more than a page",
+            content.len()
+        );
+        let mut buffer = Vec::with_capacity(Block::PAGE_CIPHERTEXT_BYTES);
+        buffer.extend_from_slice(content);
+        buffer.resize(PAGE_BYTES, 0);
+        let mut header = create_page_header(pack, index, 0);
+        header.hash = self.chain_key.compute_hash(&header, &buffer);
+        let (key, nonce, associated_data) = self.derive_block_key(&header);
+        key.seal_in_place_append_tag(nonce, associated_data, &mut buffer)
+            .expect("a page is shorter than the limit of AES-GCM");
+        buffer.extend(header.hash.to_le_bytes());
+        Block::from_page(buffer)
+    }
+
+    /// Appends the plaintext of `block` to `output`, if it is page `index` of `pack`. After an error,
+    /// `output` must be discarded.
+    pub fn decrypt_page(
+        &self,
+        pack: PackId,
+        index: u64,
+        block: &Block,
+        output: &mut Vec<u8>,
+    ) -> Result<(), IntegrityError> {
+        let (ciphertext, hash) = (block.ciphertext.split_last_chunk())
+            .filter(|_| block.ciphertext.len() == Block::PAGE_CIPHERTEXT_BYTES)
+            .ok_or(IntegrityError::Changed(index))?;
+        let (header, start) =
+            (create_page_header(pack, index, u128::from_le_bytes(*hash)), output.len());
+        output.extend_from_slice(ciphertext);
+        self.open_block(&header, &mut output[start..]).ok_or(IntegrityError::Changed(index))?;
+        output.truncate(start + PAGE_BYTES);
+        Ok(())
+    }
+
     /// Encrypts a value that belongs to no chain.
     pub fn encrypt_value(&self, value: &impl Serialize) -> Blob {
         let record = self.chain_key.create_record(VALUE_PREDECESSOR, encode(value).into());
@@ -137,6 +180,15 @@ impl Cipher {
             record = decoder.add_block(block).ok()?;
         }
         decode(&record?.payload).ok()
+    }
+
+    /// Decrypts `buffer` in place, and returns the plaintext if it is authentic.
+    fn open_block<'a>(&self, header: &BlockHeader, buffer: &'a mut [u8]) -> Option<&'a [u8]> {
+        let (key, nonce, associated_data) = self.derive_block_key(header);
+        let plaintext = &*key.open_in_place(nonce, associated_data, buffer).ok()?;
+        // An exporter can encrypt under the segment's key, but cannot compute this hash.
+        (!self.is_source || self.chain_key.compute_hash(header, plaintext) == header.hash)
+            .then_some(plaintext)
     }
 
     fn derive_block_key(&self, header: &BlockHeader) -> (LessSafeKey, Nonce, Aad<[u8; 29]>) {
@@ -172,15 +224,10 @@ impl RecordDecoder {
     pub fn add_block(&mut self, block: Block) -> Result<Option<Record>, IntegrityError> {
         let Block { header, ciphertext } = block;
         let mut buffer = Vec::from(ciphertext.0);
-        let (key, nonce, associated_data) = self.cipher.derive_block_key(&header);
-        let plaintext = key.open_in_place(nonce, associated_data, &mut buffer);
-        let plaintext = plaintext.map_err(|_| IntegrityError::Changed(self.next_index))?;
-        // An exporter can encrypt under the segment's key, but cannot compute this hash.
-        if self.cipher.is_source
-            && self.cipher.chain_key.compute_hash(&header, plaintext) != header.hash
-        {
-            return Err(IntegrityError::Changed(self.next_index));
-        }
+        let plaintext = self
+            .cipher
+            .open_block(&header, &mut buffer)
+            .ok_or(IntegrityError::Changed(self.next_index))?;
         if (header.index, header.number as usize) != (self.next_index, self.headers.len())
             || self.previous_hash.is_some_and(|hash| hash != header.previous_hash)
         {
@@ -209,6 +256,11 @@ impl RecordDecoder {
         };
         Record { payload: payload.into(), headers: std::mem::take(&mut self.headers) }
     }
+}
+
+/// No record has a block with this number, so a page cannot be presented as a block of a chain.
+fn create_page_header(pack: PackId, index: u64, hash: u128) -> BlockHeader {
+    BlockHeader { index, number: u32::MAX, is_last: true, previous_hash: pack.0, hash }
 }
 
 fn get_block(payload: &[u8], number: u32) -> &[u8] {

@@ -7,13 +7,18 @@
 //!
 //! A part may also omit the rows that were last written after an earlier index. It then needs the
 //! log since that index, which has those rows.
+//!
+//! An [image](crate::PackLabel) counts as one part with every key, while all of its packs are present.
 
 use std::cmp::Reverse;
+use std::collections::BTreeMap;
 
 use serde::{Deserialize, Deserializer, Serialize};
 use vireo_protocol::mirror::{
     LogPosition, MirrorRegister, Segment, SegmentId, SegmentSummary, StoredPart,
 };
+
+use crate::PackLabel;
 
 /// The description of a part, which only its source can read.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -34,6 +39,9 @@ pub struct PartLabel {
     /// omits none, as in the labels of store format 2.
     #[serde(skip_serializing_if = "Option::is_none", deserialize_with = "deserialize_if_present")]
     pub log_index: Option<u64>,
+    /// Present if the part has pages of files instead of rows. `log_index` must then be present too.
+    #[serde(skip_serializing_if = "Option::is_none", deserialize_with = "deserialize_if_present")]
+    pub pack: Option<PackLabel>,
 }
 
 impl PartLabel {
@@ -44,7 +52,9 @@ impl PartLabel {
 }
 
 /// A label is authenticated before it is decoded, so the only error is its end.
-fn deserialize_if_present<'de, D: Deserializer<'de>>(input: D) -> Result<Option<u64>, D::Error> {
+fn deserialize_if_present<'de, D: Deserializer<'de>, T: Deserialize<'de>>(
+    input: D,
+) -> Result<Option<T>, D::Error> {
     Ok(Option::deserialize(input).unwrap_or(None))
 }
 
@@ -141,7 +151,8 @@ pub struct Trim {
 pub struct Coverage<'a> {
     /// Whether `parts` and the log after `checkpoint_index` give the whole state.
     pub is_complete: bool,
-    /// The parts that newer ones do not replace, in key order.
+    /// The parts that newer ones do not replace, in key order. They include the packs of the selected
+    /// image, or those that an interrupted upload has left if the coverage is incomplete.
     pub parts: Vec<(&'a SegmentCopy, &'a Part)>,
     /// The log is needed after this index. A new part must have at least this index.
     pub checkpoint_index: u64,
@@ -178,23 +189,42 @@ impl<'a> Coverage<'a> {
         candidates.sort_by_key(|(copy, part)| {
             Reverse((part.label.get_log_index(), part.label.index, copy.epoch, part.id))
         });
+        let all_parts =
+            copies.iter().flat_map(|copy| copy.parts.iter().map(move |part| (copy, part)));
+        let mut packs = Vec::from_iter(
+            all_parts.filter_map(|(copy, part)| Some((part.label.pack.as_ref()?.id, (copy, part)))),
+        );
+        packs.sort_by_key(|(_, (copy, part))| (copy.epoch, Reverse(copy.mirror_index), part.id));
+        let packs = BTreeMap::from_iter(packs);
         let mut gaps = vec![(Bound::Key(&[]), Bound::End)];
         let (mut parts, mut next_key) = (Vec::new(), Vec::new());
         let mut checkpoint_index = log_start_index;
+        let mut unused_packs = Vec::new();
         for (copy, part) in candidates {
+            let image_packs = match &part.label.pack {
+                None => Some(Vec::new()),
+                Some(label) => (label.image.as_ref())
+                    .and_then(|ids| ids.iter().map(|id| packs.get(id).copied()).collect()),
+            };
+            let Some(image_packs) = image_packs else {
+                unused_packs.push((copy, part));
+                continue;
+            };
             let remaining_gaps = subtract_range(&gaps, &part.label);
             if remaining_gaps != gaps {
                 gaps = remaining_gaps;
                 parts.push((copy, part));
+                parts.extend(image_packs);
                 match gaps.first() {
                     Some((Bound::Key(key), _)) => next_key = key.to_vec(),
                     _ => checkpoint_index = part.label.get_log_index(),
                 }
             }
         }
-        parts.sort_by_key(|(_, part)| &part.label.start_key);
         // The state at index 0 has no rows, so it needs no part.
         let is_complete = gaps.is_empty() || log_start_index == 0;
+        parts.extend(unused_packs.into_iter().filter(|_| !is_complete));
+        parts.sort_by_key(|(_, part)| &part.label.start_key);
         Self { is_complete, parts, checkpoint_index, next_key, target_index, log, log_start_index }
     }
 
@@ -214,6 +244,21 @@ impl<'a> Coverage<'a> {
             Trim { segment: copy.segment, through_index: self.checkpoint_index, part_ids }
         };
         copies.iter().filter(|_| self.is_complete).map(create_trim).collect()
+    }
+
+    /// Iterates over those of `parts` that are packs.
+    pub fn iterate_packs(
+        &self,
+    ) -> impl Iterator<Item = (&'a SegmentCopy, &'a Part, &'a PackLabel)> + Clone {
+        self.parts.iter().filter_map(|&(copy, part)| Some((copy, part, part.label.pack.as_ref()?)))
+    }
+
+    /// Returns the label of the last pack of the image that the state needs, if it needs one. That image
+    /// and the log after `checkpoint_index` then give the state without any other part.
+    pub fn find_image(&self) -> Option<&'a PackLabel> {
+        self.iterate_packs()
+            .map(|pack| pack.2)
+            .find(|label| self.is_complete && label.image.is_some())
     }
 
     /// Returns the records between `index` and the target, or `None` if some are absent.

@@ -8,9 +8,11 @@ mod cipher;
 mod coverage;
 mod export_seal;
 mod former_copy;
+mod image_schedule;
 mod lost_segments;
 mod mask_key;
 mod mirror;
+mod pack;
 mod refresh;
 mod register;
 mod sealed_tails;
@@ -25,10 +27,12 @@ pub use former_copy::{
     FormerCopy, has_intact_copy, holds_copy, list_abandoned_parts, list_replaced_damage,
     may_have_intact_copy,
 };
+pub use image_schedule::{compute_image_lag, has_room_for_images};
 pub use lost_segments::{StoredCopy, find_lost_segment};
 pub use mask_key::MaskKey;
 pub use mirror::{Mirror, OpenSegment};
-pub use refresh::{Refresh, RefreshBudget, find_expired_log};
+pub use pack::{ImagePlan, PackDirectory, PackFile, PackId, PackLabel, PackReuse, StoredPack};
+pub use refresh::{Refresh, find_expired_log};
 pub use register::{InvalidSegment, apply_operation};
 pub use sealed_tails::{Adoption, LocalLog, create_writer_id};
 pub use source::{RegisterOutcome, Source};

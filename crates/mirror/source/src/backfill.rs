@@ -1,5 +1,6 @@
 //! Keeps each mirror's copy complete, intact and within a multiple of the size of the store.
 
+use std::collections::BTreeSet;
 use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::Duration;
@@ -7,8 +8,8 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep};
 use vireo_mirror_rules::{
-    Coverage, Refresh, RefreshBudget, SegmentCopy, Trim, apply_operation, find_expired_log,
-    list_abandoned_parts, list_replaced_damage,
+    Coverage, Refresh, SegmentCopy, Trim, apply_operation, compute_image_lag, find_expired_log,
+    has_room_for_images, list_abandoned_parts, list_replaced_damage,
 };
 use vireo_protocol::mirror::{
     MirrorAddress, MirrorOffer, MirrorOperation, MirrorRefusal, MirrorRegister, MirrorRequest,
@@ -16,6 +17,7 @@ use vireo_protocol::mirror::{
 use vireo_transport::LINK_MONITOR;
 
 use crate::client::{Connection, MirrorError};
+use crate::image_upload::{DirectoryCache, ImageUpload};
 use crate::link::Link;
 use crate::quota::{CopyUsage, RefreshSchedule, can_grow_parts};
 use crate::transfer::{PlannedRead, plan_full_reads};
@@ -30,6 +32,8 @@ struct Backfill<'a> {
     damaged_count: usize,
     checked_at: Instant,
     refresh_schedule: RefreshSchedule,
+    upload: Option<ImageUpload>,
+    directories: DirectoryCache,
 }
 
 /// The segments that may share the cause of known damage. They complete no copy until they are read back.
@@ -62,6 +66,8 @@ impl MirrorSource {
             sent_trims: Vec::new(),
             damaged_count: 0,
             refresh_schedule: RefreshSchedule::default(),
+            upload: None,
+            directories: DirectoryCache::new(),
             checked_at: *self.checked_at.lock(),
         };
         loop {
@@ -72,6 +78,8 @@ impl MirrorSource {
             let is_lasting =
                 matches!(error, MirrorError::Store(_) | MirrorError::Refused(MirrorRefusal::Full));
             link.state.lock().is_upload_blocked |= is_lasting;
+            // The next plan reuses the packs that have arrived.
+            backfill.upload = None;
             let pause = if is_lasting {
                 (started_at.elapsed() * 10).min(MAX_RETRY_DELAY)
             } else {
@@ -97,6 +105,7 @@ impl MirrorSource {
                 index => MirrorOperation::DropBefore { epoch, first_retained: segments[index].id },
             };
             if needed_epoch > 0
+                && self.options.database.get_partial_files().is_none()
                 && links.iter().all(|link| !link.state.lock().is_damaged)
                 && apply_operation(&mut expected, operation.clone()) == Ok(true)
                 && let Ok(result) = self.options.directory.apply_mirror_operation(operation).await
@@ -149,10 +158,11 @@ impl Backfill<'_> {
 
         let target_index = self.update_usage(&offer, &coverage, &copies);
 
-        let trims = match coverage.is_complete || self.damaged_count > 0 {
+        let mut trims = match coverage.is_complete || self.damaged_count > 0 {
             true => [coverage.list_trims(&copies), damaged_trims].concat(),
             false => list_abandoned_parts(&register, &copies),
         };
+        self.retain_needed_packs(&mut trims, &copies);
         if trims != self.sent_trims {
             for Trim { segment, through_index, part_ids } in trims.clone() {
                 connection
@@ -160,6 +170,17 @@ impl Backfill<'_> {
                     .await?;
             }
             self.sent_trims = trims;
+            return Ok(true);
+        }
+        let store_bytes = source.options.database.collect_statistics().estimate_store_bytes();
+        let image_lag = compute_image_lag(&coverage, &copies, store_bytes);
+        if let Some(upload) = &mut self.upload {
+            let is_urgent = !coverage.is_complete || target_index.is_some();
+            let lag = if is_urgent { 1.0 } else { image_lag.unwrap_or(0.0) };
+            if source.upload_pack(connection, handle, upload, lag).await? {
+                self.upload = None;
+            }
+            self.link.state.lock().is_upload_blocked = false;
             return Ok(true);
         }
         if coverage.is_complete
@@ -183,7 +204,7 @@ impl Backfill<'_> {
             return Ok(is_applied);
         }
         let statistics = database.collect_statistics();
-        let store_bytes = statistics.estimate_store_bytes();
+
         let min_log_index = match register.segments.len() > MAX_IDLE_SEGMENT_COUNT {
             true => checkpoint_index,
             false => target_index.unwrap_or(0).max(database.get_expired_index()),
@@ -195,12 +216,7 @@ impl Backfill<'_> {
         if !has_room {
             self.refresh_schedule = RefreshSchedule::default();
         }
-        let budget = RefreshBudget {
-            commit_bytes: statistics.commit_bytes,
-            sent_part_bytes: source.progress.lock().status.checkpoint_bytes,
-            available_bytes: offer.available_bytes,
-        };
-        let refresh = Refresh::plan(&coverage, &copies, store_bytes, min_log_index, budget)
+        let refresh = Refresh::plan(&coverage, &copies, store_bytes, min_log_index)
             .filter(|_| has_room && checkpoint_index > coverage.checkpoint_index);
         let expired_log =
             find_expired_log(&coverage, &copies, database.get_expired_index()).filter(|_| has_room);
@@ -211,13 +227,57 @@ impl Backfill<'_> {
                 && checkpoint_index >= copy.last_index.max(coverage.checkpoint_index)
         });
         // A lagging mirror cannot use a part that is ahead of its log.
-        let is_due = (!coverage.is_complete || refresh.is_some() || needs_expired_segment)
-            && checkpoint_index <= coverage.target_index;
+        if checkpoint_index > coverage.target_index {
+            return Ok(false);
+        }
+        let (image, is_restoring) = (coverage.find_image(), database.get_partial_files().is_some());
+        if connection.serves_pages
+            && (is_restoring || has_room_for_images(&coverage, &offer, store_bytes))
+        {
+            let is_outdated = checkpoint_index > coverage.checkpoint_index
+                && (image_lag.is_some() || coverage.checkpoint_index < min_log_index);
+            let has_deleted_rows = needs_expired_segment
+                || image.is_some_and(|image| image.expired_index != database.get_expired_index());
+            if !coverage.is_complete
+                || (has_room && is_outdated)
+                || (has_deleted_rows && !is_restoring)
+            {
+                let min_epoch = match expired_log.filter(|_| needs_expired_segment) {
+                    _ if register.segments.len() > MAX_IDLE_SEGMENT_COUNT => handle.epoch,
+                    Some(copy) => copy.epoch + 1,
+                    None => 0,
+                };
+                self.upload = Some(
+                    source
+                        .plan_image(connection, &copies, min_epoch, &mut self.directories)
+                        .await?,
+                );
+            }
+            return Ok(self.upload.is_some());
+        }
+        let refresh = refresh.filter(|_| image.is_none());
+        let is_due =
+            !coverage.is_complete || refresh.is_some() || needs_expired_segment || image.is_some();
         if is_due {
             source.upload_part(connection, handle, coverage.next_key, refresh).await?;
             self.link.state.lock().is_upload_blocked = false;
         }
         Ok(is_due)
+    }
+
+    /// Removes from `trims` the packs of an unfinished upload, and all packs while a restore reads them.
+    fn retain_needed_packs(&self, trims: &mut [Trim], copies: &[SegmentCopy]) {
+        let is_restoring = self.source.options.database.get_partial_files().is_some();
+        let upload_ids =
+            BTreeSet::from_iter(self.upload.iter().flat_map(|upload| &upload.pack_ids));
+        let parts = copies.iter().flat_map(|copy| &copy.parts);
+        let needed = parts.filter(|part| {
+            part.label.pack.as_ref().is_some_and(|pack| upload_ids.contains(&pack.id))
+        });
+        let needed_ids = BTreeSet::from_iter(needed.map(|part| part.id));
+        for trim in trims {
+            trim.part_ids.retain(|id| !is_restoring && !needed_ids.contains(id));
+        }
     }
 
     /// Returns the index that all parts must reach, if the mirror is short of room.

@@ -108,7 +108,11 @@ impl Supervisor<'_> {
         for _ in 0..MAX_ROUND_COUNT {
             let target = self.pipeline.retain_later_entries();
             let download = self.source.plan_download(&register, target, &[], move |coverage| {
-                Ok(plan_log_reads(coverage, last_index).map(|reads| Plan { reads, prefix: None }))
+                Ok(plan_log_reads(coverage, last_index).map(|reads| Plan {
+                    reads,
+                    prefix: None,
+                    image: None,
+                }))
             });
             let download = match download.await {
                 Err(_) if last_index == first_index => return Ok(false),

@@ -54,6 +54,8 @@ impl MirrorError {
 pub(crate) struct Connection {
     pub requests: RequestWriter,
     pub responses: ResponseReader,
+    /// Whether the mirror serves `ReadPages`, without which an image is useless.
+    pub serves_pages: bool,
 }
 
 pub(crate) struct RequestWriter(FramedWrite<WriteHalf<ClientStream>, FrameCodec<MirrorRequest>>);
@@ -101,6 +103,8 @@ impl MirrorSource {
         let result = dialer.dial_protocols(&address, &mirror.key.0, &MIRROR_PROTOCOLS.0).await;
         let stream = result.map_err(MirrorError::from_transport)?;
         vireo_transport::set_traffic_class(stream.get_ref().0.get_ref(), class);
+        let serves_pages =
+            MIRROR_PROTOCOLS.get_version(stream.get_ref().1.alpn_protocol()) >= Some(4);
         let monitor = stream.get_ref().0.monitor().clone();
         let (reader, writer) = tokio::io::split(stream);
         let frames = FramedRead::new(reader, FrameCodec::new(MAX_MIRROR_FRAME_BYTES));
@@ -110,6 +114,7 @@ impl MirrorSource {
                 FrameCodec::new(MAX_MIRROR_FRAME_BYTES),
             )),
             responses: ResponseReader { frames, monitor, response_timeout: RESPONSE_TIMEOUT },
+            serves_pages,
         };
         if let Some(export) = &self.export {
             connection.call(MirrorRequest::Export(export.relay)).await?;

@@ -10,8 +10,10 @@ use vireo_protocol::mirror::{
     FRAME_BLOCK_BYTES, LogPosition, MirrorAddress, MirrorRegister, MirrorRequest, ReadRange,
     SegmentId,
 };
+use vireo_storage::StoreError;
 
 use crate::client::{Connection, MirrorError};
+use crate::image_download::ImagePacks;
 use crate::restore::RestoreError;
 use crate::transfer::PlannedRead;
 use crate::{MirrorSource, SourceError};
@@ -25,6 +27,8 @@ pub(crate) struct Plan {
     pub reads: Vec<PlannedRead>,
     /// The local tail, if the first record must follow it.
     pub prefix: Option<LogPosition>,
+    /// Present if the packs among `reads` are an image.
+    pub image: Option<ImagePacks>,
 }
 
 impl Plan {
@@ -39,7 +43,7 @@ pub(crate) struct Download<'a> {
     source: &'a MirrorSource,
     pub plan: Plan,
     target: LogPosition,
-    connections: Vec<(MirrorAddress, Connection)>,
+    pub connections: Vec<(MirrorAddress, Connection)>,
 }
 
 #[derive(Debug, thiserror::Error)]
@@ -47,7 +51,22 @@ pub(crate) enum DownloadError {
     #[error("the local log has forked from the confirmed one")]
     Forked,
     #[error("cannot read from {mirror}: {error}")]
-    Read { mirror: MirrorAddress, segment: SegmentId, error: MirrorError },
+    Read { mirror: Box<MirrorAddress>, segment: SegmentId, error: MirrorError },
+    #[error(transparent)]
+    Store(#[from] StoreError),
+}
+
+impl DownloadError {
+    /// Returns a function that converts the error of a read of `segment` from `mirror`.
+    pub fn from_read(
+        mirror: &MirrorAddress,
+        segment: SegmentId,
+    ) -> impl Fn(MirrorError) -> Self + Copy {
+        move |error| match error {
+            MirrorError::Store(error) => Self::Store(error),
+            error => Self::Read { mirror: Box::new(mirror.clone()), segment, error },
+        }
+    }
 }
 
 impl MirrorSource {
@@ -123,11 +142,7 @@ impl Download<'_> {
         let (mut log_tail, target) = (self.plan.prefix, self.target);
         for read in self.plan.reads {
             let (mirror, connection) = &mut self.connections[read.mirror_index];
-            let convert_error = |error| DownloadError::Read {
-                mirror: mirror.clone(),
-                segment: read.segment,
-                error,
-            };
+            let convert_error = DownloadError::from_read(mirror, read.segment);
             let mut reader =
                 self.source.start_read(connection, read).await.map_err(convert_error)?;
             while let Some(records) = reader.receive_records().await.map_err(convert_error)? {

@@ -58,7 +58,7 @@ pub async fn restore_export(
         segment.mirrors.retain(|mirror| !takeover.lost_mirrors.contains(&mirror.address));
     }
     let mut store = StoreHandle::open(source.options.database.clone()).await?;
-    match Restorer::new(&source)
+    match Restorer::new(&Arc::new(source))
         .restore_store(&mut store, &register, None, adoption, &[], false)
         .await
     {

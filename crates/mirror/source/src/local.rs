@@ -11,7 +11,9 @@ use vireo_mirror_rules::{ChainKey, LocalLog, Record};
 use vireo_protocol::encode;
 use vireo_protocol::mirror::LogPosition;
 use vireo_state::{Key, prefixes};
-use vireo_storage::{CommitLog, Database, StoreError, append_put};
+use vireo_storage::{
+    CommitLog, Database, Image, ImageOrigin, PartialFiles, StoreError, append_put,
+};
 
 use crate::run_blocking;
 
@@ -138,6 +140,21 @@ impl LocalStore {
     ) -> Result<(), StoreError> {
         let batches = batches.chain([Ok(add_head(&[], head))]);
         self.replace_log(|database| database.install_batches(head.tail.index, batches))
+    }
+
+    /// Like [`Self::replace_state`], if `batches` follow `image`. See [`Database::install_image`].
+    pub fn install_image(
+        &mut self,
+        head: LocalLog,
+        image: &Image,
+        origin: ImageOrigin,
+        write_pages: impl FnOnce(&PartialFiles) -> Result<(), StoreError>,
+        batches: impl Iterator<Item = Result<Bytes, StoreError>>,
+    ) -> Result<(), StoreError> {
+        let batches = batches.chain([Ok(add_head(&[], head))]);
+        self.replace_log(|database| {
+            database.install_image(image, origin, write_pages, head.tail.index, batches)
+        })
     }
 
     fn replace_log(

@@ -1,6 +1,8 @@
 //! Continues a segment without the directory, after a reboot of the relay or of a mirror.
 //! See `docs/restarts.md`.
 
+use std::sync::Arc;
+
 use tokio::time::sleep;
 use vireo_mirror_rules::{Adoption, Source};
 use vireo_protocol::Digest;
@@ -81,7 +83,7 @@ impl MirrorSource {
 
     /// Gives the store and each mirror the longest log of them all, and continues the note's lease.
     pub(crate) async fn resume_after_reboot(
-        &self,
+        self: &Arc<Self>,
         reopened: ReopenedSegment,
         store: &mut StoreHandle,
         node: &impl SourceNode,

@@ -1,23 +1,27 @@
 //! Brings a store up to an adopted base from its mirrors' copies.
 
 use std::pin::pin;
+use std::sync::Arc;
 use std::time::Duration;
 
+use parking_lot::Mutex;
 use tokio::sync::mpsc;
 use tokio::time::Instant;
+use tokio_util::sync::CancellationToken;
 use vireo_mirror_rules::{Adoption, Coverage, LocalLog, Record};
 use vireo_protocol::mirror::{LogPosition, MirrorAddress, MirrorRegister};
-use vireo_storage::{FORMAT_VERSION, StoreError, SweepThreshold};
+use vireo_storage::{FORMAT_VERSION, ImageOrigin, PartialFiles, StoreError, SweepThreshold};
 
 use crate::client::MirrorError;
-use crate::download::{CopyId, DownloadError, Frame, MAX_QUEUED_FRAME_COUNT, Plan};
+use crate::download::{CopyId, Download, DownloadError, Frame, MAX_QUEUED_FRAME_COUNT, Plan};
+use crate::image_download::{ImageDownload, ImagePacks};
 use crate::local::{LocalStore, StoreHandle, add_head};
 use crate::transfer::{plan_full_reads, plan_log_reads};
 use crate::{MirrorSource, SourceError, SourceState};
 
 /// Restores one store, in as many attempts as it takes.
 pub(crate) struct Restorer<'a> {
-    source: &'a MirrorSource,
+    source: &'a Arc<MirrorSource>,
     /// The copies whose read has failed, each once and the latest last. They are the last resort.
     failed_copies: Vec<CopyId>,
 }
@@ -39,13 +43,14 @@ pub(crate) enum RestoreError {
 }
 
 impl<'a> Restorer<'a> {
-    pub fn new(source: &'a MirrorSource) -> Self {
+    pub fn new(source: &'a Arc<MirrorSource>) -> Self {
         Self { source, failed_copies: Vec::new() }
     }
 
     /// Makes `store` end at the base of `adoption`. If its log up to `prefix` is a prefix of that,
     /// the rest can be committed to it. Otherwise it is replaced, once all data is authenticated.
-    /// A replacement ends with `local_records`, which no mirror has.
+    /// A replacement ends with `local_records`, which no mirror has. An empty store instead gets only the
+    /// required pages of a large image, and the others while it serves.
     ///
     /// If the store `is_outdated`, so that it can never serve, and its replacement does not fit beside
     /// it, the data is authenticated first, and read again into an empty store.
@@ -66,26 +71,64 @@ impl<'a> Restorer<'a> {
         loop {
             let select_reads =
                 move |coverage: &Coverage| select_reads(coverage, prefix, available_bytes);
-            let download = tokio::select! {
-                result = source.plan_download(register, target, &self.failed_copies, select_reads) => result?,
-                () = &mut declaration => return Err(RestoreError::Interrupted),
-            };
-            let (continued_log, total_bytes) = (download.plan.prefix, download.plan.sum_bytes());
-            let mut progress = RestoreProgress::start(source, total_bytes, continued_log, target);
-            let (sender, records) = mpsc::channel(MAX_QUEUED_FRAME_COUNT);
-            let download = async {
-                tokio::select! {
-                    result = download.read_frames(sender, |count| progress.add_bytes(count)) => Ok(result),
-                    () = &mut declaration => Err(RestoreError::Interrupted),
+            let open_download = async {
+                let mut download = source
+                    .plan_download(register, target, &self.failed_copies, select_reads)
+                    .await?;
+                let total_bytes = download.plan.sum_bytes();
+                match should_clear_store {
+                    true => Ok((None, download, total_bytes)),
+                    false => Ok::<_, RestoreError>((
+                        open_image(source, register, &mut download).await.transpose(),
+                        download,
+                        total_bytes,
+                    )),
                 }
             };
-            let local_records = local_records.to_vec();
-            let install = store.run_blocking(move |store| match should_clear_store {
-                true => clear_store(store, records),
-                false => install_records(store, continued_log, adoption, records, local_records),
+            let (image, download, total_bytes) = tokio::select! {
+            result = open_download => result?,
+                            () = &mut declaration => return Err(RestoreError::Interrupted),
+                        };
+            let image = image.transpose().map_err(|error| self.record_failure(error))?;
+            let continued_log = download.plan.prefix;
+            let progress =
+                Arc::new(RestoreProgress::start(source, total_bytes, continued_log, target));
+            let (sender, records) = mpsc::channel(MAX_QUEUED_FRAME_COUNT);
+            let (stop, has_image) = (CancellationToken::new(), image.is_some());
+            let download = async {
+                let _guard = stop.clone().drop_guard();
+                let read = async {
+                    download.read_frames(sender, |count| progress.add_bytes(count as u64)).await?;
+                    if has_image {
+                        stop.cancelled().await;
+                    }
+                    Ok(())
+                };
+                tokio::select! {
+                result = read => Ok(result),
+                () = &mut declaration => Err(RestoreError::Interrupted),
+                }
+            };
+            let (local_records, stop, image_progress) =
+                (local_records.to_vec(), stop.clone(), progress.clone());
+            let install = store.run_blocking(move |store| {
+                let records = iterate_records(records).chain(local_records.into_iter().map(Ok));
+                let head = LocalLog { tail: adoption.base, writer_id: adoption.writer_id };
+                match image {
+                    Some(image) => {
+                        install_image(store, head, image, records, stop, &image_progress)
+                    }
+                    None if should_clear_store => Ok(clear_store(store, records)?),
+                    None => Ok(install_records(store, continued_log, head, records)?),
+                }
             });
             let (download_result, install_result) = tokio::join!(download, install);
             source.update_status(|status| status.state = SourceState::Starting);
+            let install_result = match install_result {
+                Ok(()) => Ok(()),
+                Err(DownloadError::Store(error)) => Err(error),
+                Err(error) => return Err(self.record_failure(error)),
+            };
             if install_result.as_ref().is_err_and(StoreError::is_disk_full)
                 && is_outdated
                 && continued_log.is_none()
@@ -106,19 +149,24 @@ impl<'a> Restorer<'a> {
             match download_result? {
                 Ok(()) if should_clear_store => should_clear_store = false,
                 Ok(()) => {
-                    let (bytes, duration) = (progress.restored_bytes, start_time.elapsed());
+                    let (bytes, duration) = (progress.state.lock().0, start_time.elapsed());
                     tracing::info!(bytes, ?duration, "the relay has read its data from its mirror");
                     return Ok(());
                 }
                 Err(DownloadError::Forked) => prefix = None,
-                Err(DownloadError::Read { mirror, segment, error }) => {
-                    let copy = (mirror.clone(), segment);
-                    self.failed_copies.retain(|failed| *failed != copy);
-                    self.failed_copies.push(copy);
-                    return Err(RestoreError::Read(mirror, error));
-                }
+                Err(error) => return Err(self.record_failure(error)),
             }
         }
+    }
+
+    fn record_failure(&mut self, error: DownloadError) -> RestoreError {
+        let DownloadError::Read { mirror, segment, error } = error else {
+            return SourceError::Other(error.into()).into();
+        };
+        let copy = ((*mirror).clone(), segment);
+        self.failed_copies.retain(|failed| *failed != copy);
+        self.failed_copies.push(copy);
+        RestoreError::Read(*mirror, error)
     }
 }
 
@@ -141,7 +189,11 @@ fn select_reads(
              {FORMAT_VERSION}: run a newer release"
         )));
     }
-    let replacement = plan_full_reads(coverage).map(|reads| Plan { reads, prefix: None });
+    let replacement = plan_full_reads(coverage).map(|reads| Plan {
+        reads,
+        prefix: None,
+        image: ImagePacks::from_coverage(coverage),
+    });
     if let Some(tail) = prefix
         && let Some(reads) = plan_log_reads(coverage, tail.index)
         && replacement.as_ref().map(Plan::sum_bytes).is_none_or(|byte_count| {
@@ -150,21 +202,21 @@ fn select_reads(
                 || byte_count > available_bytes / 2
         })
     {
-        return Ok(Some(Plan { reads, prefix }));
+        return Ok(Some(Plan { reads, prefix, image: None }));
     }
     Ok(replacement)
 }
 
-struct RestoreProgress<'a> {
-    source: &'a MirrorSource,
-    restored_bytes: u64,
+struct RestoreProgress {
+    source: Arc<MirrorSource>,
     total_bytes: u64,
-    logged_at: Instant,
+    /// The bytes so far, and when they were last logged.
+    state: Mutex<(u64, Instant)>,
 }
 
-impl<'a> RestoreProgress<'a> {
+impl RestoreProgress {
     fn start(
-        source: &'a MirrorSource,
+        source: &Arc<MirrorSource>,
         total_bytes: u64,
         prefix: Option<LogPosition>,
         target: LogPosition,
@@ -174,23 +226,23 @@ impl<'a> RestoreProgress<'a> {
         source.update_status(|status| {
             (status.state, status.restore_total_bytes) = (SourceState::Restoring, total_bytes)
         });
-        let mut progress =
-            Self { source, restored_bytes: 0, total_bytes, logged_at: Instant::now() };
+        let progress =
+            Self { source: source.clone(), total_bytes, state: Mutex::new((0, Instant::now())) };
         progress.add_bytes(0);
         progress
     }
 
-    fn add_bytes(&mut self, byte_count: usize) {
-        self.restored_bytes += byte_count as u64;
-        let (restored_mib, total_mib) =
-            (self.restored_bytes >> 20, self.total_bytes.div_ceil(1 << 20));
+    fn add_bytes(&self, byte_count: u64) {
+        let (restored_bytes, logged_at) = &mut *self.state.lock();
+        *restored_bytes += byte_count;
+        let (restored_mib, total_mib) = (*restored_bytes >> 20, self.total_bytes.div_ceil(1 << 20));
         let text = format!("restoring from the mirror: {restored_mib} of at most {total_mib} MiB");
-        if self.logged_at.elapsed() >= PROGRESS_LOG_INTERVAL {
-            self.logged_at = Instant::now();
+        if logged_at.elapsed() >= PROGRESS_LOG_INTERVAL {
+            *logged_at = Instant::now();
             tracing::info!("{text}");
         }
         self.source.update_status(|status| {
-            (status.restored_bytes, status.wait_reason) = (self.restored_bytes, Some(text))
+            (status.restored_bytes, status.wait_reason) = (*restored_bytes, Some(text))
         });
     }
 }
@@ -200,29 +252,81 @@ impl<'a> RestoreProgress<'a> {
 fn install_records(
     store: &mut LocalStore,
     prefix: Option<LogPosition>,
-    Adoption { base, writer_id, .. }: Adoption,
-    frames: mpsc::Receiver<Frame>,
-    local_records: Vec<Record>,
+    head: LocalLog,
+    mut records: impl Iterator<Item = Result<Record, StoreError>>,
 ) -> Result<(), StoreError> {
-    let mut records = iterate_records(frames);
     if prefix.is_none() {
-        let records = records.chain(local_records.into_iter().map(Ok));
-        let batches = records.map(|record| Ok(record?.payload().clone()));
-        return store.replace_state(LocalLog { tail: base, writer_id }, batches);
+        return store.replace_state(head, records.map(|record| Ok(record?.payload().clone())));
     }
     let mut threshold = SweepThreshold::default();
     records.try_for_each(|record| {
         let record = record?;
-        let head = LocalLog { tail: record.position(), writer_id };
+        let head = LocalLog { tail: record.position(), ..head };
         store.replace_damaged_log()?;
         store.database.reclaim_space(&mut threshold)?;
         store.commit_payload(&add_head(record.payload(), head))
     })
 }
 
-/// Replaces the store with an empty one once `frames` has yielded a complete download. Blocks.
-fn clear_store(store: &mut LocalStore, frames: mpsc::Receiver<Frame>) -> Result<(), StoreError> {
-    iterate_records(frames).try_for_each(|record| record.map(drop))?;
+/// Reads the description of the image of `download`, if it has one, and removes its packs from the plan.
+async fn open_image(
+    source: &Arc<MirrorSource>,
+    register: &MirrorRegister,
+    download: &mut Download<'_>,
+) -> Result<Option<Arc<ImageDownload>>, DownloadError> {
+    let Some(packs) = &download.plan.image else { return Ok(None) };
+    download.plan.reads.retain(|read| read.pack.is_none());
+    Ok(Some(Arc::new(
+        ImageDownload::open(source, register, &mut download.connections, packs).await?,
+    )))
+}
+
+/// Replaces the store with `download` and the later `records`. It cancels `stop` once it has read the
+/// pages that it waits for. Blocks.
+fn install_image(
+    store: &mut LocalStore,
+    head: LocalLog,
+    download: Arc<ImageDownload>,
+    records: impl Iterator<Item = Result<Record, StoreError>>,
+    stop: CancellationToken,
+    progress: &RestoreProgress,
+) -> Result<(), DownloadError> {
+    let (source, guard, mut read_error) = (&progress.source, stop.clone().drop_guard(), None);
+    let origin = if source.export.is_some() { ImageOrigin::Untrusted } else { ImageOrigin::Own };
+    // Any other store may be worth more than an incomplete one, and a relay without mirrors releases them.
+    let may_defer = origin == ImageOrigin::Own
+        && source.options.config.enabled
+        && store.database.applied_index() == 0;
+    let write_pages = |files: &PartialFiles| {
+        let _guard = guard;
+        let ranges = match may_defer && files.get_total_bytes() > MAX_UNDEFERRED_BYTES {
+            true => files.list_required_pages(),
+            false => files.list_all_pages(),
+        };
+        match download.fetch_pages(files, ranges, &stop, |count| progress.add_bytes(count)) {
+            Ok(true) => return Ok(()),
+            Err(DownloadError::Store(error)) => return Err(error),
+            result => read_error = result.err(),
+        }
+        Err(create_download_error())
+    };
+    let batches = records.map(|record| Ok(record?.payload().clone()));
+    let result = store.install_image(head, &download.image, origin, write_pages, batches);
+    read_error.map_or(Ok(()), Err)?;
+    result?;
+    Ok(store.database.get_partial_files().map_or(Ok(()), |files| download.start_threads(files))?)
+}
+
+fn create_download_error() -> StoreError {
+    StoreError::InvalidSnapshot("the download has failed".into())
+}
+
+/// Replaces the store with an empty one once `records` has yielded a complete download. Blocks.
+fn clear_store(
+    store: &mut LocalStore,
+    mut records: impl Iterator<Item = Result<Record, StoreError>>,
+) -> Result<(), StoreError> {
+    records.try_for_each(|record| record.map(drop))?;
     store.replace_state(LocalLog::default(), std::iter::empty())
 }
 
@@ -235,11 +339,7 @@ fn iterate_records(
         while frame.len() == 0 {
             match frames.blocking_recv() {
                 Some(records) => frame = records?.into_iter(),
-                None => {
-                    return Some(Err(StoreError::InvalidSnapshot(
-                        "the download has failed".into(),
-                    )));
-                }
+                None => return Some(Err(create_download_error())),
             }
         }
         frame.next().map(Ok)
@@ -255,4 +355,6 @@ const NO_SPACE: &str = "the volume has no room for the mirror's copy beside the 
 const MIN_REPLACEMENT_SYNC_COUNT: u64 = 64;
 /// A replacement reads and writes about this much in the time of one sync.
 const BYTES_PER_SYNC: u64 = 64 << 10;
+/// An image of this size is read in about the time of the rest of a start.
+const MAX_UNDEFERRED_BYTES: u64 = 32 << 20;
 const PROGRESS_LOG_INTERVAL: Duration = Duration::from_secs(2);

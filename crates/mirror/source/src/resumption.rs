@@ -2,6 +2,7 @@
 //! only been paused. See `docs/restarts.md`.
 
 use std::path::Path;
+use std::sync::Arc;
 use std::time::Duration;
 
 use futures_util::future::try_join_all;
@@ -75,7 +76,7 @@ impl MirrorSource {
 
     /// Returns the writer of the previous process, unless the directory answers first.
     pub(crate) async fn resume_writer(
-        &self,
+        self: &Arc<Self>,
         store: &mut StoreHandle,
         node: &impl SourceNode,
     ) -> Result<Option<Writer>, SourceError> {

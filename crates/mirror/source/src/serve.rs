@@ -239,13 +239,19 @@ impl Supervisor<'_> {
             ));
             let is_new = previous_links.iter().all(|previous| previous.address != link.address);
             let backfill = source.clone().run_backfill(link.clone(), self.register.clone());
-            let backfill_link = link.clone();
+            let (backfill_source, backfill_link) = (source.clone(), link.clone());
             self.tasks.spawn(async move {
                 // Until then the log has a gap, behind which a former copy would look useless.
                 while backfill_link.state.lock().synced_sequence < base_sequence {
                     sleep(BASE_POLL_INTERVAL).await;
                 }
-                sleep(if is_new { backfill_delay } else { Duration::ZERO }).await;
+                let start_time =
+                    Instant::now() + if is_new { backfill_delay } else { Duration::ZERO };
+                while Instant::now() < start_time
+                    && !backfill_source.progress.lock().status.is_copy_missing
+                {
+                    sleep(BASE_POLL_INTERVAL).await;
+                }
                 backfill.await
             });
             links.push(link);

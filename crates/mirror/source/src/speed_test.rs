@@ -118,7 +118,7 @@ impl MirrorSource {
 }
 
 async fn time_transfer(
-    Connection { mut requests, mut responses }: Connection,
+    Connection { mut requests, mut responses, .. }: Connection,
     handle: SegmentHandle,
     byte_count: usize,
 ) -> Result<Duration, MirrorError> {

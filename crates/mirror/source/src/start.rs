@@ -1,5 +1,6 @@
 //! Performs the steps of a [`Startup`]. A crash, an old disk and an empty disk take the same path.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use tokio::time::{Instant, sleep, timeout};
@@ -41,7 +42,7 @@ impl<E: Into<SourceError>> From<E> for StartError {
 
 /// The state that the attempts of one start share.
 struct Start<'a, N> {
-    source: &'a MirrorSource,
+    source: &'a Arc<MirrorSource>,
     node: &'a N,
     store: StoreHandle,
     restorer: Restorer<'a>,
@@ -62,7 +63,7 @@ impl MirrorSource {
     /// Its first commit makes every other copy unusable. So unless it has made that already, the
     /// register must be empty first, and only `mirror.discard_copies` empties it.
     pub async fn open_unmirrored_log(
-        &self,
+        self: &Arc<Self>,
         node: &impl SourceNode,
     ) -> Result<CommitLog, SourceError> {
         let mut start = Start::open(self, node).await?;
@@ -80,7 +81,7 @@ impl MirrorSource {
     }
 
     pub(crate) async fn start_writer(
-        &self,
+        self: &Arc<Self>,
         node: &impl SourceNode,
     ) -> Result<(Writer, CommitLog), SourceError> {
         let mut start = Start::open(self, node).await?;
@@ -88,7 +89,9 @@ impl MirrorSource {
             Some(writer) => writer,
             None => start.repeat_attempts().await?,
         };
-        start.store.run_blocking(|store| store.database.remove_damaged_files()).await?;
+        if start.store.database.get_partial_files().is_none() {
+            start.store.run_blocking(|store| store.database.remove_damaged_files()).await?;
+        }
         // Each term commits, so this holds until the first term with a mirror, across restarts.
         let awaits_first_copy = !start.has_replaced_old_register
             && start.store.read_head().is_some_and(|head| {
@@ -101,7 +104,7 @@ impl MirrorSource {
 }
 
 impl<'a, N: SourceNode> Start<'a, N> {
-    async fn open(source: &'a MirrorSource, node: &'a N) -> Result<Self, SourceError> {
+    async fn open(source: &'a Arc<MirrorSource>, node: &'a N) -> Result<Self, SourceError> {
         Ok(Self {
             source,
             node,
@@ -184,6 +187,11 @@ impl<'a, N: SourceNode> Start<'a, N> {
                 StartStep::Repair(adoption) => self.repair_store(&startup, adoption).await?,
                 StartStep::Continue(adoption) => {
                     return self.continue_log(&startup, adoption).await;
+                }
+                StartStep::ContinueWithoutSegment | StartStep::ClearRegister { .. }
+                    if self.store.database.get_partial_files().is_some() =>
+                {
+                    return Err(StartError::Wait(RESTORE_UNFINISHED.into()));
                 }
                 StartStep::ContinueWithoutSegment => return self.start_register(epoch).await,
                 StartStep::ClearRegister { epoch: known_epoch } => {
@@ -361,6 +369,8 @@ impl<'a, N: SourceNode> Start<'a, N> {
 pub(crate) const REGISTER_CHANGED: &str = "the mirror register changed during the start";
 const REGISTER_CLEARED: &str =
     "the data directory contains every commit of its mirrors, whose copies are discarded";
+const RESTORE_UNFINISHED: &str =
+    "the mirrors' copies are replaced once the restore has read all of them";
 const COPIES_DIFFER: &str = "the data directory may hold saved messages that the available mirrors \
                              lack, so it is not replaced. To restore from them nevertheless, start \
                              with another, empty data_directory";

@@ -19,6 +19,8 @@ pub enum SourceState {
     Starting,
     /// It is reading its data from a mirror.
     Restoring,
+    /// It serves, and reads the rest of its data from a mirror, which has the only copy of that.
+    PartlyRestored,
     /// It has data of which its register lists no copy, and is looking for a mirror with room.
     Unmirrored,
     /// Older data is being copied.
@@ -55,6 +57,12 @@ pub struct SourceStatus {
     pub restored_bytes: u64,
     /// An upper bound on what it reads.
     pub restore_total_bytes: u64,
+    /// How much of the store is only on the mirror, while the relay serves during a restore.
+    #[serde(default)]
+    pub missing_bytes: u64,
+    /// Why the relay cannot read that data at present. Requests that need it wait.
+    #[serde(default)]
+    pub restore_error: Option<String>,
     /// Changes of mirrors since the process started.
     pub switch_count: u64,
     /// Damaged copies found since the process started.
@@ -64,6 +72,17 @@ pub struct SourceStatus {
 }
 
 impl SourceStatus {
+    /// Says how far the restore is, while the relay serves during one.
+    pub fn describe_restore(&self) -> Option<String> {
+        let (missing_mib, total_mib) =
+            (self.missing_bytes.div_ceil(1 << 20), self.restore_total_bytes.div_ceil(1 << 20));
+        let text = format!(
+            "the restore is incomplete: {missing_mib} of {total_mib} MiB of older data are only on the mirror"
+        );
+        let text = self.restore_error.iter().fold(text, |text, error| format!("{text}; {error}"));
+        (self.missing_bytes > 0).then_some(text)
+    }
+
     /// Returns why the relay confirms nothing, if that is so.
     pub fn check_committing(&self) -> Result<(), String> {
         let default_reason = match self.state {
@@ -126,6 +145,8 @@ pub(crate) struct Progress {
     pub links: Vec<Arc<Link>>,
     /// Whether this process has tried to register its fallback exporters.
     pub has_asked_exporters: bool,
+    /// Why the last read of missing pages has failed.
+    pub restore_error: Option<String>,
 }
 
 impl MirrorSource {
@@ -156,12 +177,21 @@ impl MirrorSource {
         };
         status.configured_count = self.options.config.count;
         status.mirrors = links.iter().map(describe_link).collect();
+        let partial_files = self.options.database.get_partial_files();
+        if let Some(files) = &partial_files {
+            (status.restore_total_bytes, status.missing_bytes) =
+                (files.get_total_bytes(), files.get_missing_bytes());
+            status.restored_bytes = status.restore_total_bytes - status.missing_bytes;
+            status.restore_error = self.progress.lock().restore_error.clone();
+        }
         if status.state == SourceState::Copying {
             let working_mirrors = status.mirrors.iter().filter(|mirror| mirror.error.is_none());
             if working_mirrors.count() < self.options.config.quorum {
                 status.state = SourceState::Stalled;
             } else if status.is_copy_missing {
                 status.wait_reason = Some(COPY_MISSING.into());
+            } else if partial_files.is_some() {
+                status.state = SourceState::PartlyRestored;
             } else if status.mirrors.iter().any(|mirror| mirror.error.is_some()) {
                 status.state = SourceState::Degraded;
             } else if status.mirrors.iter().all(|mirror| mirror.is_complete)
@@ -177,7 +207,7 @@ impl MirrorSource {
     /// Adds the `mirror_` metrics to `registry`.
     pub fn register_metrics(self: &Arc<Self>, registry: &mut Registry) {
         type Sampler = fn(SourceStatus) -> f64;
-        let gauges: [(&str, &str, Sampler); 7] = [
+        let gauges: [(&str, &str, Sampler); 8] = [
             ("protected", "Whether every mirror of this relay holds a complete copy", |status| {
                 (status.state == SourceState::Protected).into()
             }),
@@ -214,6 +244,11 @@ impl MirrorSource {
                     .map(|mirror| mirror.round_trip_ms / 1000.0)
                     .fold(0.0, f64::max)
             }),
+            (
+                "missing_bytes",
+                "Data that is only on the mirror, while the relay serves during a restore",
+                |status| status.missing_bytes as f64,
+            ),
             ("restored_bytes", "Data that the current or last restore has read", |status| {
                 status.restored_bytes as f64
             }),
@@ -250,6 +285,15 @@ impl MirrorSource {
 
     pub(crate) fn update_status(&self, update: impl FnOnce(&mut SourceStatus)) {
         update(&mut self.progress.lock().status);
+    }
+
+    /// Records the result of a read of missing pages, and logs an error when it changes.
+    pub(crate) fn set_restore_error(&self, error: Option<String>) {
+        let previous_error =
+            std::mem::replace(&mut self.progress.lock().restore_error, error.clone());
+        if let Some(error) = error.filter(|error| previous_error.as_ref() != Some(error)) {
+            tracing::warn!("requests that need unrestored data wait: {error}");
+        }
     }
 
     /// Logs a reason when it changes, not at each attempt.

@@ -4,7 +4,7 @@ use std::pin::pin;
 
 use tokio::sync::mpsc;
 use vireo_mirror_rules::{
-    ChainKey, Cipher, Coverage, IntegrityError, LogRange, PartLabel, Record, RecordDecoder,
+    ChainKey, Cipher, Coverage, IntegrityError, LogRange, PackId, PartLabel, Record, RecordDecoder,
     Refresh, SegmentCopy,
 };
 use vireo_protocol::mirror::{
@@ -26,13 +26,17 @@ pub(crate) struct PlannedRead {
     pub byte_count: u64,
     /// The end of a part's hash chain.
     part_tail: Option<LogPosition>,
+    /// The id and the page count of a pack. Its read yields no record, and only authenticates it.
+    pub pack: Option<(PackId, u64)>,
 }
 
 /// A [`PlannedRead`] in progress.
 pub(crate) struct RecordReader<'a> {
     connection: &'a mut Connection,
     read: PlannedRead,
+    cipher: Cipher,
     decoder: RecordDecoder,
+    page_count: u64,
     last_index: u64,
     last_position: Option<LogPosition>,
 }
@@ -45,18 +49,22 @@ pub(crate) fn plan_log_reads(coverage: &Coverage, index: u64) -> Option<Vec<Plan
         range: ReadRange::Log { first_index, last_index },
         byte_count: copy.log_bytes,
         part_tail: None,
+        pack: None,
     };
     Some(coverage.get_log_after(index)?.into_iter().map(convert_range).collect())
 }
 
 /// Returns the reads of the whole state, if `coverage` is complete.
 pub(crate) fn plan_full_reads(coverage: &Coverage) -> Option<Vec<PlannedRead>> {
-    let parts = coverage.parts.iter().map(|(copy, part)| PlannedRead {
+    let has_image = coverage.find_image().is_some();
+    let parts = coverage.parts.iter().filter(|(_, part)| part.label.pack.is_some() == has_image);
+    let parts = parts.map(|(copy, part)| PlannedRead {
         mirror_index: copy.mirror_index,
         segment: copy.segment,
         range: ReadRange::Part(part.id),
         byte_count: part.byte_count,
         part_tail: Some(part.label.tail),
+        pack: part.label.pack.as_ref().map(|label| (label.id, label.page_count)),
     });
     let log = plan_log_reads(coverage, coverage.checkpoint_index)?;
     coverage.is_complete.then(|| parts.chain(log).collect())
@@ -98,16 +106,28 @@ impl MirrorSource {
         start_key: Vec<u8>,
         refresh: Option<Refresh>,
     ) -> Result<Option<Vec<u8>>, MirrorError> {
-        let (request_sender, mut requests) = mpsc::channel(2);
         let (database, chain_key) = (self.options.database.clone(), self.chain_key.clone());
         let cipher = Cipher::derive(&self.options.key, handle.id);
-        let encode = pin!(run_blocking(move || {
-            let send_request =
-                |request| request_sender.blocking_send(request).map_err(|_| MirrorError::Silent);
+        self.send_part(connection, move |send_request| {
             encode_part(&database, &chain_key, &cipher, handle, start_key, refresh, send_request)
-        }));
+        })
+        .await
+    }
+
+    /// Runs `encode` on another thread, and sends the requests that it passes to its argument.
+    pub(crate) async fn send_part<T: Send + 'static>(
+        &self,
+        connection: &mut Connection,
+        encode: impl FnOnce(&dyn Fn(MirrorRequest) -> Result<(), MirrorError>) -> Result<T, MirrorError>
+        + Send
+        + 'static,
+    ) -> Result<T, MirrorError> {
+        let (request_sender, mut requests) = mpsc::channel(2);
+        let encode = pin!(run_blocking(move || encode(&|request| request_sender
+            .blocking_send(request)
+            .map_err(|_| MirrorError::Silent))));
         let (window, mut unanswered) = mpsc::channel(UPLOAD_WINDOW_FRAME_COUNT);
-        let Connection { requests: writer, responses } = connection;
+        let Connection { requests: writer, responses, .. } = connection;
         let send = async move {
             while let Some(request) = requests.recv().await {
                 if let MirrorRequest::WritePart { blocks, .. } = &request {
@@ -141,8 +161,17 @@ impl MirrorSource {
             ReadRange::Part(_) => (1, read.part_tail.map_or(0, |tail| tail.index)),
         };
         connection.requests.send(MirrorRequest::Read(read.segment, read.range)).await?;
-        let decoder = RecordDecoder::new(self.get_read_cipher(read.segment), first_index);
-        Ok(RecordReader { connection, read, decoder, last_index, last_position: None })
+        let cipher = self.get_read_cipher(read.segment);
+        let decoder = RecordDecoder::new(cipher.clone(), first_index);
+        Ok(RecordReader {
+            connection,
+            read,
+            cipher,
+            decoder,
+            page_count: 0,
+            last_index,
+            last_position: None,
+        })
     }
 }
 
@@ -156,7 +185,18 @@ impl RecordReader<'_> {
             MirrorResponse::Done => {}
             MirrorResponse::Blocks(blocks) => {
                 for block in blocks {
-                    records.extend(self.decoder.add_block(block)?);
+                    match self.read.pack {
+                        Some((id, _)) => {
+                            self.cipher.decrypt_page(
+                                id,
+                                self.page_count,
+                                &block,
+                                &mut Vec::new(),
+                            )?;
+                            self.page_count += 1;
+                        }
+                        None => records.extend(self.decoder.add_block(block)?),
+                    }
                 }
             }
             _ => return Err(MirrorError::UnexpectedResponse),
@@ -164,7 +204,8 @@ impl RecordReader<'_> {
         self.last_position = records.last().map(Record::position).or(self.last_position);
         let received_index = self.decoder.next_index() - 1;
         let is_other_part =
-            self.read.part_tail.zip(self.last_position).is_some_and(|(tail, last)| tail != last);
+            self.read.part_tail.zip(self.last_position).is_some_and(|(tail, last)| tail != last)
+                || self.read.pack.is_some_and(|(_, page_count)| page_count != self.page_count);
         if received_index > self.last_index
             || (is_done && (received_index < self.last_index || is_other_part))
         {
@@ -219,6 +260,7 @@ fn encode_part(
         tail,
         store_bytes,
         log_index,
+        pack: None,
     };
     send_request(MirrorRequest::FinishPart { handle, label: cipher.encrypt_value(&label) })?;
     Ok(label.end_key)

@@ -89,6 +89,9 @@ function renderStatus(status, metrics) {
     Storage: formatBytes(status.storage_bytes + status.unflushed_bytes),
     "Free disk space": formatBytes(status.available_bytes),
     Mirror: status.mirror?.state ?? "none",
+    ...(status.mirror?.missing_bytes > 0 && {
+      "Not restored yet, only on the mirror": `${formatBytes(status.mirror.missing_bytes)} of ${formatBytes(status.mirror.restore_total_bytes)}`,
+    }),
     "Mirror switches": formatCount(metrics.get("vireo_mirror_switches_total") ?? 0),
     "Relays mirrored here": formatCount(status.mirror_host.relay_count),
     "Their copies": `${formatBytes(status.mirror_host.stored_bytes)} of ${formatBytes(status.mirror_host.quota_bytes)}`,

@@ -251,7 +251,7 @@ struct MirroredRelay<'a> {
 
 impl MirroredRelay<'_> {
     /// Commits to the local log alone, until the replica stops that.
-    async fn run_unmirrored(&self, source: &MirrorSource) -> anyhow::Result<()> {
+    async fn run_unmirrored(&self, source: &Arc<MirrorSource>) -> anyhow::Result<()> {
         let stop = self.log.stop_token();
         let Some(log) = stop.run_until_cancelled(source.open_unmirrored_log(self)).await else {
             return Ok(());

@@ -42,6 +42,9 @@ pub async fn run(
         Err(error) = async { (&mut mirrors).await? } => Err(error),
         Some(result) = services.join_next() => result?,
     };
+    if relay.replica.database().get_partial_files().is_some() {
+        exit_after_timeout(i32::from(result.is_err()));
+    }
     stop_leader(&relay, &ApiError::new(ErrorCode::Unavailable, "the node is shutting down")).await;
     if result.is_ok() {
         relay.lease.publish_final_receipt().await;
@@ -51,6 +54,16 @@ pub async fn run(
     relay.evidence.save_evidence().await;
     relay.event_loops.stop().await;
     result
+}
+
+/// Bounds a shutdown during a restore. A read of a missing page can neither fail nor be cancelled, and
+/// the next start discards the store in any case.
+fn exit_after_timeout(exit_code: i32) {
+    std::thread::spawn(move || {
+        std::thread::sleep(RESTORE_SHUTDOWN_TIMEOUT);
+        tracing::warn!("exiting without the requests that wait for the mirror");
+        std::process::exit(exit_code);
+    });
 }
 
 fn start_services(
@@ -87,8 +100,11 @@ fn start_services(
         let listener = bind_tcp_listener(address).context("metrics.listen")?;
         let relay = relay.clone();
         services.spawn(async {
-            Ok(vireo_metrics::serve_metrics(listener, registry, move || check_readiness(&relay))
-                .await?)
+            Ok(vireo_metrics::serve_metrics(listener, registry, move || {
+                check_readiness(&relay)?;
+                Ok(relay.get_mirror_status().and_then(|status| status.describe_restore()))
+            })
+            .await?)
         });
     }
     services.spawn(renew_lease(relay.clone()));
@@ -254,4 +270,5 @@ false => "the relay is looking for accounts that have left, after a takeover or 
     }
 }
 
+const RESTORE_SHUTDOWN_TIMEOUT: Duration = Duration::from_secs(5);
 const DISK_CHECK_INTERVAL: Duration = Duration::from_millis(500);

@@ -2,7 +2,8 @@
 //!
 //! The engine cannot tell whether a read would block, so reads are timed. While those of a keyspace
 //! wait, a read of its tables fails with `NotCached` and requests a [`Load`]. That is the same read
-//! on another thread, and only fills the caches: every returned value comes from the writer.
+//! on another thread, and only fills the caches: every returned value comes from the writer. A read of a page
+//! that a restore has not fetched yet does the same.
 
 use std::hash::BuildHasher;
 use std::time::{Duration, Instant};
@@ -11,6 +12,7 @@ use bytes::Bytes;
 use hashbrown::{DefaultHashBuilder, HashSet};
 use vireo_state::{Keyspace, ReadError, ScanLimit, State};
 
+use crate::engine::without_waiting;
 use crate::pacing::read_thread_cpu_time;
 use crate::{Reader, Writer};
 
@@ -92,19 +94,23 @@ impl NonBlockingWriter {
         keyspace: Keyspace,
         key: &[u8],
         scan_end: Option<(&[u8], ScanLimit)>,
-        read: impl FnOnce(&mut Writer) -> Result<T, ReadError>,
+        read: impl Fn(&mut Writer) -> Result<T, ReadError>,
     ) -> Result<T, ReadError> {
         let is_cold = self.mean_waits[keyspace as usize] >= MIN_COLD_WAIT;
         self.reads_until_sample =
             self.reads_until_sample.checked_sub(1).unwrap_or(SAMPLE_INTERVAL - 1);
-        if !(is_cold || self.reads_until_sample == 0)
+        let result = if !(is_cold || self.reads_until_sample == 0)
             || (scan_end.is_none() && self.writer.is_in_memory(keyspace, key))
         {
-            return read(&mut self.writer);
-        }
-        if !is_cold {
-            let (result, wait) = measure_wait(|| read(&mut self.writer));
+            without_waiting(|| read(&mut self.writer))
+        } else if !is_cold {
+            let (result, wait) = measure_wait(|| without_waiting(|| read(&mut self.writer)));
             self.record_wait(keyspace, wait);
+            result
+        } else {
+            Err(ReadError::NotCached)
+        };
+        if !matches!(result, Err(ReadError::NotCached)) {
             return result;
         }
         self.cold_read_count += 1;

@@ -32,9 +32,11 @@ pub use commit::{CommitQueue, Group, Ticket, Urgency};
 pub use commit_log::{CommitLog, GroupHandler};
 pub use config::StoreConfig;
 pub use database::{
-    CheckpointBatches, Database, FORMAT_VERSION, Position, Reader, Snapshot, Statistics,
+    CheckpointBatches, Database, FORMAT_VERSION, Image, ImageOrigin, OpenImage, Position, Reader,
+    Snapshot, Statistics,
 };
 pub use directory_lock::DirectoryLock;
+pub use engine::{ImageFile, PAGE_BYTES, PageRange, PartialFiles};
 pub use error::{CommitError, StoreError};
 pub use file_tree::{move_tree, remove_tree};
 pub use files::{

@@ -32,6 +32,7 @@ impl From<StoreError> for ReadError {
             StoreError::Damaged { path, detail } => {
                 Self::Damaged(format!("{}: {detail}", path.display()))
             }
+            StoreError::Io { kind: std::io::ErrorKind::WouldBlock, .. } => Self::NotCached,
             error => Self::Damaged(error.to_string()),
         }
     }

@@ -43,13 +43,18 @@ pub(super) fn describe_mirrors(status: &SourceStatus) -> String {
         SourceState::Starting => "starting".to_owned(),
         SourceState::Stopped => "none".to_owned(),
         SourceState::Restoring => "restoring".to_owned(),
+        SourceState::PartlyRestored => format!("serving during a restore; commits go to {mirrors}"),
         SourceState::Unmirrored => "none yet".to_owned(),
         SourceState::Copying => format!("copying older data to {mirrors}"),
         SourceState::Protected => format!("protected by {mirrors}"),
         SourceState::Degraded => format!("degraded: {mirrors}"),
         SourceState::Stalled => format!("commits wait for {mirrors}"),
     };
-    status.wait_reason.iter().fold(summary, |summary, reason| format!("{summary}; {reason}"))
+    status
+        .wait_reason
+        .iter()
+        .chain(&status.describe_restore())
+        .fold(summary, |summary, reason| format!("{summary}; {reason}"))
 }
 
 /// Describes in one line what the node stores for other relays.
@@ -76,6 +81,10 @@ pub(super) fn check_mirrors(status: Option<&SourceStatus>, config: &MirrorConfig
             "New messages wait, because the mirror is at its quota. Ask its operator to raise \
              mirror_host.max_disk_mib or to free disk space, or run `vireo mirror init`.",
         ),
+        _ if status.restore_error.is_some() => (
+            Severity::Error,
+            "Bring back the mirror that the restore reads. If another has a complete copy, restart the relay.",
+        ),
         SourceState::Starting | SourceState::Stalled => (Severity::Error, CONNECTION_FIX),
         SourceState::Unmirrored | SourceState::Degraded => (Severity::Warning, CONNECTION_FIX),
         _ if has_mirror(|mirror| mirror.get_quota_fraction() > QUOTA_WARNING_FRACTION) => (
@@ -83,7 +92,7 @@ pub(super) fn check_mirrors(status: Option<&SourceStatus>, config: &MirrorConfig
             "The mirror is nearly full, and without room new messages wait. Ask its operator to \
              raise mirror_host.max_disk_mib, or set up another with `vireo mirror init`.",
         ),
-        SourceState::Restoring | SourceState::Copying => {
+        SourceState::Restoring | SourceState::PartlyRestored | SourceState::Copying => {
             (Severity::Warning, "Wait for the transfer.")
         }
         SourceState::Protected if standalone_count < config.standalone.len().min(config.count) => (

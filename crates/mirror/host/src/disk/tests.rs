@@ -24,6 +24,7 @@ fn stored_bytes_are_unchanged() {
         tail: record.position(),
         store_bytes: 8,
         log_index: None,
+        pack: None,
     };
     rules.append_block(SOURCE, handle, block.header, 9).unwrap();
     let id = rules.allocate_file(SOURCE, handle).unwrap();

@@ -179,7 +179,7 @@ async fn write_backup(
     backend: BackendState,
     JsonBody(request): JsonBody<BackupRequest>,
 ) -> JsonResult<()> {
-    if !backend.is_store_current() {
+    if !backend.is_store_current() || backend.database().get_partial_files().is_some() {
         let detail = "no backup was written: the store may be empty or old until the node has \
                       caught up with its mirrors or its replication group";
         return Err(ApiError::new(ErrorCode::Unavailable, detail).into());

@@ -7,6 +7,7 @@ use vireo_state::Keyspace;
 
 use super::manifest::{ENGINE_PREFIX, FILE_NAME};
 use crate::commit_log::LOG_DIRECTORY_NAME;
+use crate::engine::check_completion;
 use crate::file_tree::contains_file;
 use crate::files::{list_numbered_entries, sync_parent};
 use crate::{Database, DirectoryLock, Log, StoreError, create_directory, move_tree, remove_tree};
@@ -41,7 +42,13 @@ impl Database {
         let log_files = Log::list_files(&directory.join(LOG_DIRECTORY_NAME))?;
         for path in log_files.into_iter().chain(list_generations(directory, 0)?) {
             let name = path.strip_prefix(directory).expect("the path is in the directory");
-            move_tree(&path, &destination.join(name))?;
+            match path.is_dir()
+                && matches!(check_completion(&path), Err(StoreError::Damaged { .. }))
+            {
+                // An interrupted restore has nothing that its mirror lacks, and the next needs its space.
+                true => remove_tree(&path)?,
+                false => move_tree(&path, &destination.join(name))?,
+            }
         }
         remove_tree(&manifest)
     }

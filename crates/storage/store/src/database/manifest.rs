@@ -43,6 +43,12 @@ pub(super) struct Manifest {
 }
 
 impl Manifest {
+    /// Returns the manifest of a new engine with the state of commit `index`.
+    pub fn from_index(index: u64) -> Self {
+        let checkpoint = Position { index, metadata: Bytes::new() };
+        Self { checkpoint, max_written_index: index, ..Self::default() }
+    }
+
     /// Returns the stored format version and the manifest.
     pub fn read_from(directory: &Path) -> Result<Option<(u32, Self)>, StoreError> {
         let path = directory.join(FILE_NAME);

@@ -3,6 +3,7 @@
 mod checkpoint;
 mod compaction;
 mod damage;
+mod image;
 mod manifest;
 mod pending;
 mod purge;
@@ -16,6 +17,7 @@ use std::thread::JoinHandle;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
+pub use image::{Image, ImageOrigin, OpenImage};
 use manifest::Manifest;
 pub use manifest::{FORMAT_VERSION, Position};
 pub(crate) use pending::{PendingWrites, StoredCommit};

@@ -55,6 +55,9 @@ pub(super) fn run_purges(shared: &Shared) -> Result<(), StoreError> {
 fn run_due_purge(shared: &Shared, now: SystemTime) -> Result<(), StoreError> {
     let time_s = now.duration_since(SystemTime::UNIX_EPOCH).unwrap_or_default().as_secs();
     let initial = shared.progress.lock().manifest.clone();
+    if shared.get_engine().partial_files.as_ref().is_some_and(|files| !files.is_finished()) {
+        return Ok(());
+    }
     // The first interval of a store starts without a purge.
     if let Some(purge) = initial.purge {
         // The clock may have been set back.

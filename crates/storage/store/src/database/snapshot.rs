@@ -174,8 +174,11 @@ impl Database {
     }
 
     /// Returns the last checkpoint from the full key `start_key` on. Blocks while a checkpoint is
-    /// being written.
+    /// being written, or a restore has missing pages.
     pub fn read_checkpoint(&self, start_key: &[u8]) -> CheckpointBatches {
+        if let Some(files) = self.get_partial_files() {
+            files.wait_for_all_pages();
+        }
         let _checkpoint_guard = self.shared.checkpoint_lock.lock();
         let manifest = self.shared.progress.lock().manifest.clone();
         let engine = self.shared.get_engine();
@@ -207,17 +210,26 @@ impl Database {
         index: u64,
         batches: impl Iterator<Item = Result<Bytes, StoreError>>,
     ) -> Result<(), StoreError> {
-        let checkpoint = Position { index, metadata: Bytes::new() };
-        self.replace_state(
-            Manifest { checkpoint, max_written_index: index, ..Manifest::default() },
-            batches,
-        )
+        self.replace_state(Manifest::from_index(index), batches)
     }
 
     fn replace_state(
         &self,
         manifest: Manifest,
         batches: impl Iterator<Item = Result<Bytes, StoreError>>,
+    ) -> Result<(), StoreError> {
+        let (index, budget) = (manifest.checkpoint.index, self.shared.budget);
+        self.replace_engine(manifest, |path| {
+            let engine = Engine::open(path, budget)?;
+            engine.load_batches(index, budget, batches).map(|()| engine)
+        })
+    }
+
+    /// Atomically replaces the state with the engine that `build_engine` creates in a new directory.
+    pub(super) fn replace_engine(
+        &self,
+        manifest: Manifest,
+        build_engine: impl FnOnce(&Path) -> Result<Engine, StoreError>,
     ) -> Result<(), StoreError> {
         let shared = &*self.shared;
         let _checkpoint_guard = shared.checkpoint_lock.lock();
@@ -229,10 +241,11 @@ impl Database {
             sequence_offset: None,
             ..manifest
         };
-        let engine = self.build_engine(&manifest, batches).or_else(|error| {
-            // The incomplete files may have filled the disk.
-            previous_manifest.remove_other_generations(&shared.directory).and(Err(error))
-        })?;
+        let engine =
+            build_engine(&manifest.get_engine_path(&shared.directory)).or_else(|error| {
+                // The incomplete files may have filled the disk.
+                previous_manifest.remove_other_generations(&shared.directory).and(Err(error))
+            })?;
         manifest.table_bounds = engine.compute_bounds();
 
         shared.get_engine().cancel_compactions();
@@ -281,17 +294,6 @@ impl Database {
         let Some((_, manifest)) = Manifest::read_from(directory)? else { return Ok(false) };
         Ok((manifest.generation, manifest.max_written_index) == (0, 0)
             && !directory.join(LOG_DIRECTORY_NAME).exists())
-    }
-
-    fn build_engine(
-        &self,
-        manifest: &Manifest,
-        batches: impl Iterator<Item = Result<Bytes, StoreError>>,
-    ) -> Result<Engine, StoreError> {
-        let budget = self.shared.budget;
-        let engine = Engine::open(&manifest.get_engine_path(&self.shared.directory), budget)?;
-        engine.load_batches(manifest.checkpoint.index, budget, batches)?;
-        Ok(engine)
     }
 }
 

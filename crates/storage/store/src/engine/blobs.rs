@@ -12,6 +12,7 @@ use serde::Deserialize;
 use xxhash_rust::xxh3::xxh3_128;
 
 use super::compute_descriptor_cache_capacity;
+use super::image::PartialTree;
 
 /// A blob is a header, the key and the value. The header's checksum covers the key and the value.
 const HEADER_BYTES: usize = 38;
@@ -29,15 +30,30 @@ impl BlobReader {
     }
 
     /// Returns the value of `key`, whose table entry holds `pointer`.
-    pub fn read_blob(&self, key: &[u8], pointer: &[u8]) -> lsm_tree::Result<Bytes> {
+    pub fn read_blob(
+        &self,
+        key: &[u8],
+        pointer: &[u8],
+        partial: Option<&PartialTree>,
+    ) -> lsm_tree::Result<Bytes> {
         let BlobPointer { offset, file_id, length } = BlobPointer::decode(pointer)?;
+        let blob_length = get_blob_length(key.len(), length);
+        if let Some(tree) = partial
+            && let Some(index) = tree.find_partial_file(false, file_id)
+        {
+            tree.files.fetch_bytes(index, offset..offset + blob_length as u64)?;
+        }
         let file = self
             .open_files
             .get_or_insert_with(&file_id, || self.open_file(file_id).map(Arc::new))?;
-        let mut blob = vec![0; get_blob_length(key.len(), length)];
+        let mut blob = vec![0; blob_length];
         file.read_exact_at(&mut blob, offset)?;
         let blob = Bytes::from(blob);
         Ok(blob.slice_ref(verify_blob(&blob, key)?))
+    }
+
+    pub fn iterate_files(&self) -> impl Iterator<Item = &BlobFile> {
+        self.files.values()
     }
 
     pub fn open_file(&self, file_id: u64) -> lsm_tree::Result<File> {

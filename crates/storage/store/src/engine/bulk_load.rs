@@ -1,4 +1,4 @@
-//! Fills an empty engine from a stream of write batches.
+//! Fills a new engine from a stream of write batches.
 //!
 //! Consecutive batches form a run. Threads sort the runs and write their tables, and the caller
 //! lists those in the order of the stream. A further thread compacts each keyspace.
@@ -54,7 +54,7 @@ impl Engine {
                 .unzip();
             let write_runs = move || {
                 let (mut writers, mut run) = (VecDeque::new(), Vec::new());
-                for sequence in index.. {
+                for sequence in index.max(self.get_next_sequence()).. {
                     collect_run(&mut run, &mut batches, run_bytes)?;
                     if run.is_empty() {
                         break;

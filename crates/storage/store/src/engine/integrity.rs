@@ -8,6 +8,7 @@ use std::path::Path;
 use lsm_tree::{AbstractTree, AnyTree};
 use xxhash_rust::xxh3::xxh3_128;
 
+use super::TableList;
 use crate::StoreError;
 
 /// The subdirectories of a tree that hold its tables and its blob files.
@@ -16,13 +17,14 @@ pub(super) const FILE_DIRECTORY_NAMES: [&str; 2] = ["tables", "blobs"];
 /// Checks that the tree at `path` exists and that its list of tables is intact.
 ///
 /// `lsm-tree` stores this checksum without verifying it, and deletes unlisted tables on open.
-pub(super) fn verify_table_list(path: &Path) -> Result<(), StoreError> {
+pub(super) fn read_table_list(path: &Path) -> Result<TableList, StoreError> {
     let (version, checksum) = read_list_pointer(path)?;
     let table_list = read_required_file(&path.join(format!("v{version}")))?;
     if !checksum.starts_with(&xxh3_128(&table_list).to_le_bytes()) {
         return Err(StoreError::from_damage(path, "checksum mismatch in the table list"));
     }
-    Ok(())
+    let pointer = [&version.to_le_bytes()[..], &checksum].concat();
+    Ok(TableList { version, pointer, content: table_list })
 }
 
 /// Returns the version of the table list that the next start would open, and its checksum.

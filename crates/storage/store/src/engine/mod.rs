@@ -5,6 +5,7 @@
 mod blobs;
 mod bounds;
 mod bulk_load;
+mod image;
 mod integrity;
 mod levels;
 mod prefix_filter;
@@ -21,10 +22,14 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 pub(crate) use bounds::TableBounds;
+use image::PartialTree;
+pub use image::{ImageFile, PAGE_BYTES, PageRange, PartialFiles};
+pub(crate) use image::{TableList, check_completion, convert_to_batches, without_waiting};
 use lsm_tree::{Cache, Config, DescriptorTable};
 use rustix::process::{Resource, getrlimit};
 pub(crate) use scan::RowScan;
 pub(crate) use tree::Tree;
+pub(crate) use view::View;
 use vireo_state::Keyspace;
 
 use crate::StoreError;
@@ -34,13 +39,25 @@ use crate::pacing::CpuBudget;
 const MAX_CACHED_DESCRIPTORS: u64 = 512;
 
 pub(crate) struct Engine {
+    directory: PathBuf,
     trees: Vec<Tree>,
+    /// Present if the engine was opened by a restore of an image.
+    pub partial_files: Option<Arc<PartialFiles>>,
     pub cpu_budget: Arc<CpuBudget>,
 }
 
 impl Engine {
     /// Opens the trees in `directory`, creating those that are missing.
     pub fn open(directory: &Path, budget: MemoryBudget) -> Result<Self, StoreError> {
+        Self::open_partial(directory, budget, None)
+    }
+
+    /// Like [`Self::open`], for a directory that `partial_files` has created.
+    pub fn open_partial(
+        directory: &Path,
+        budget: MemoryBudget,
+        partial_files: Option<Arc<PartialFiles>>,
+    ) -> Result<Self, StoreError> {
         let cache = Arc::new(Cache::with_capacity_bytes(budget.block_cache_bytes));
         let open_tables = Arc::new(DescriptorTable::new(compute_descriptor_cache_capacity()));
         let cpu_budget = Arc::new(CpuBudget::new());
@@ -52,17 +69,19 @@ impl Engine {
             )
             .use_cache(cache.clone())
             .use_descriptor_table(Some(open_tables.clone()));
-            Tree::open(config, keyspace, budget, cpu_budget.clone())
+            let partial = partial_files.clone().map(|files| PartialTree { files, keyspace });
+            Tree::open(config, keyspace, budget, cpu_budget.clone(), partial)
         };
         let trees = Keyspace::ALL.into_iter().map(open_tree).collect::<Result<_, _>>()?;
-        Ok(Self { trees, cpu_budget })
+        Ok(Self { directory: directory.to_owned(), trees, partial_files, cpu_budget })
     }
 
     /// Checks that each tree in `directory` exists and is safe to open.
     pub fn verify_table_lists(directory: &Path) -> Result<(), StoreError> {
+        check_completion(directory)?;
         Keyspace::ALL.into_iter().try_for_each(|keyspace| {
             let path = get_tree_path(directory, keyspace);
-            integrity::verify_table_list(&path)?;
+            integrity::read_table_list(&path)?;
             integrity::check_file_names(&path)
         })
     }

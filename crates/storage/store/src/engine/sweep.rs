@@ -194,6 +194,7 @@ mod tests {
             Keyspace::Timelines,
             budget,
             Arc::new(crate::pacing::CpuBudget::new()),
+            None,
         )
         .unwrap();
         tree.get_available_bytes = |_| Ok(MIB / 2);

@@ -15,6 +15,7 @@ use lsm_tree::{AbstractTree, AnyTree, BlobFile, Config, InternalValue, SeqNo, Ta
 use parking_lot::{Mutex, RwLock};
 use vireo_state::{Keyspace, ScanLimit};
 
+use super::image::PartialTree;
 use super::integrity::{FILE_DIRECTORY_NAMES, read_list_pointer, verify_blob_references};
 use super::levels::{LAST_LEVEL, Levels};
 use super::prefix_filter::{PrefixFilter, PrefixHash};
@@ -51,6 +52,7 @@ pub(crate) struct Tree {
     /// Shared while new files are written; exclusive while incomplete ones are removed.
     files_lock: RwLock<()>,
     relocator: Arc<BlobRelocator>,
+    partial: Option<PartialTree>,
     keyspace: Keyspace,
     budget: MemoryBudget,
     /// A test replaces it to simulate a full disk.
@@ -63,6 +65,7 @@ impl Tree {
         keyspace: Keyspace,
         budget: MemoryBudget,
         cpu_budget: Arc<CpuBudget>,
+        partial: Option<PartialTree>,
     ) -> Result<Self, StoreError> {
         let path = config.path.clone();
         create_directory(&path)?;
@@ -86,7 +89,7 @@ impl Tree {
             verify_blob_references(&inner)?;
         }
         Ok(Self {
-            view: ArcSwap::from_pointee(View::from_tree(&inner)),
+            view: ArcSwap::from_pointee(create_view(&inner, partial.as_ref())),
             disk_bytes: inner.disk_space().into(),
             is_quarantined: is_quarantined.into(),
             list_failure: OnceLock::new(),
@@ -95,6 +98,7 @@ impl Tree {
             prefix_filters: Mutex::default(),
             files_lock: RwLock::default(),
             relocator,
+            partial,
             keyspace,
             budget,
             get_available_bytes,
@@ -132,6 +136,19 @@ impl Tree {
         let convert_error = move |error| convert_read_error(&path, &has_damaged_read)(error);
         // An update waits for the readers of `self.view`.
         RowScan::new(self.keyspace, View::from_tree(&self.inner), start, self.budget, convert_error)
+    }
+
+    /// Returns `error`, after recording it if it is damage.
+    pub(super) fn record_error(&self, error: StoreError) -> StoreError {
+        self.has_damaged_read
+            .fetch_or(matches!(error, StoreError::Damaged { .. }), Ordering::Relaxed);
+        error
+    }
+
+    /// A sweep reads every table and some blob files.
+    fn can_sweep(&self) -> bool {
+        !self.is_quarantined()
+            && self.partial.as_ref().is_none_or(|tree| tree.files.get_missing_bytes() == 0)
     }
 
     pub fn has_found_damage(&self) -> bool {
@@ -202,14 +219,13 @@ impl Tree {
 
     /// Rewrites the tree if much of it is deleted, and returns whether it shrank.
     pub fn reclaim_space(&self, is_space_low: bool) -> Result<bool, StoreError> {
-        Ok(!self.is_quarantined() && self.classify_result(self.run_due_sweeps(is_space_low))?)
+        Ok(self.can_sweep() && self.classify_result(self.run_due_sweeps(is_space_low))?)
     }
 
     /// Removes every deleted row, except for the bodies in files newer than `cutoff`. Returns false
-    /// if the tree is quarantined.
+    /// if the tree is quarantined or has missing pages.
     pub fn purge_rows(&self, cutoff: SystemTime) -> Result<bool, StoreError> {
-        Ok(!self.is_quarantined()
-            && self.classify_result(self.purge_files(cutoff).map(|()| true))?)
+        Ok(self.can_sweep() && self.classify_result(self.purge_files(cutoff).map(|()| true))?)
     }
 
     /// Sets whether the current and the next compactions run without pauses.
@@ -261,6 +277,9 @@ impl Tree {
         max_run_count: usize,
         last_level: usize,
     ) -> Result<bool, StoreError> {
+        // A merge reads its tables without fetching them.
+        let partial_level = self.get_view().find_partial_level();
+        let last_level = partial_level.map_or(last_level, |level| last_level.min(level - 1));
         for strategy in Levels::from_tree(&self.inner).list_strategies(max_run_count, last_level) {
             let version = self.get_list_version();
             self.update_tables(|tree| tree.compact(strategy, SeqNo::MAX))?;
@@ -324,7 +343,7 @@ impl Tree {
             self.remove_incomplete_files(&initial_file_ids)?;
         }
         let mut filters = self.prefix_filters.lock();
-        let mut view = View::from_tree(&self.inner);
+        let mut view = create_view(&self.inner, self.partial.as_ref());
         view.add_filters(&mut filters);
         let previous_view = self.view.swap(Arc::new(view));
         self.disk_bytes.store(self.inner.disk_space(), Ordering::Relaxed);
@@ -349,7 +368,7 @@ impl Tree {
         Ok(())
     }
 
-    fn check_list_failure(&self) -> Result<(), StoreError> {
+    pub(super) fn check_list_failure(&self) -> Result<(), StoreError> {
         self.list_failure.get().cloned().map_or(Ok(()), Err)
     }
 
@@ -392,6 +411,10 @@ impl Tree {
         &self.relocator
     }
 
+    pub(super) fn keyspace(&self) -> Keyspace {
+        self.keyspace
+    }
+
     pub(super) fn budget(&self) -> MemoryBudget {
         self.budget
     }
@@ -399,6 +422,12 @@ impl Tree {
     pub(super) fn path(&self) -> &Path {
         &self.inner.tree_config().path
     }
+}
+
+fn create_view(tree: &AnyTree, partial: Option<&PartialTree>) -> View {
+    let mut view = View::from_tree(tree);
+    view.partial = partial.filter(|tree| tree.files.get_missing_bytes() > 0).cloned();
+    view
 }
 
 fn write_tables<T: AsRef<[u8]>>(

@@ -7,13 +7,14 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use itertools::{EitherOrBoth, Itertools};
+use itertools::{Either, EitherOrBoth, Itertools};
 use lsm_tree::merge::Merger;
 use lsm_tree::table::filter::standard_bloom::Builder;
 use lsm_tree::{AbstractTree, AnyTree, InternalValue, SeqNo, Table, TableId, UserKey, ValueType};
 use vireo_state::ScanLimit;
 
 use super::blobs::BlobReader;
+use super::image::PartialTree;
 use super::prefix_filter::{PrefixFilter, PrefixHash};
 use crate::rows::{Change, merge_changes};
 
@@ -24,9 +25,12 @@ pub(crate) struct View {
     /// Runs of tables with ascending, disjoint key ranges; the newest run is first.
     runs: Vec<Run>,
     blobs: BlobReader,
+    /// Present while a restore has missing pages.
+    pub(super) partial: Option<PartialTree>,
 }
 
 struct Run {
+    level: usize,
     tables: Vec<Table>,
     /// Present if one checkpoint of this process has written all of `tables`.
     filter: Option<Arc<PrefixFilter>>,
@@ -39,13 +43,35 @@ impl View {
         Self::from_levels(tree, 0)
     }
 
+    /// Also returns the version of the table list.
+    pub(super) fn from_tree_with_version(tree: &AnyTree) -> (Self, u64) {
+        Self::read_version(tree, 0)
+    }
+
     pub(super) fn from_levels(tree: &AnyTree, first_level: usize) -> Self {
+        Self::read_version(tree, first_level).0
+    }
+
+    fn read_version(tree: &AnyTree, first_level: usize) -> (Self, u64) {
         let version = tree.current_version();
-        let runs = version.iter_levels().skip(first_level).flat_map(|level| level.iter());
-        Self {
-            runs: runs.map(|run| Run { tables: run.to_vec(), filter: None }).collect(),
-            blobs: BlobReader::new(version.blob_files.iter().cloned()),
-        }
+        let runs = version.iter_levels().enumerate().skip(first_level).flat_map(|(level, runs)| {
+            runs.iter().map(move |run| Run { level, tables: run.to_vec(), filter: None })
+        });
+        let blobs = BlobReader::new(version.blob_files.iter().cloned());
+        (Self { runs: runs.collect(), blobs, partial: None }, version.id())
+    }
+
+    /// Iterates over the tables with their levels, newest run first.
+    pub(super) fn iterate_tables(&self) -> impl Iterator<Item = (usize, &Table)> {
+        self.runs.iter().flat_map(|run| run.tables.iter().map(|table| (run.level, table)))
+    }
+
+    /// Returns the first level that has a table with a missing page.
+    pub(super) fn find_partial_level(&self) -> Option<usize> {
+        let partial = self.partial.as_ref()?;
+        self.iterate_tables()
+            .find(|(_, table)| partial.open_table(table).is_some())
+            .map(|item| item.0)
     }
 
     /// Lets reads use `filters`, and removes those whose tables this view lacks.
@@ -120,7 +146,8 @@ impl View {
         &self.blobs
     }
 
-    /// Iterates over the newest entry of each key from `start` on. The caller must keep the view.
+    /// Iterates over the newest entry of each key from `start` on. The caller must keep the view, and no
+    /// page may be missing.
     pub(super) fn iterate_entries(
         &self,
         start: &[u8],
@@ -139,16 +166,28 @@ impl View {
         let tables = self
             .select_runs(PrefixHash::from_key(key))
             .flat_map(|run| select_tables(run, key, key));
-        tables.filter_map(move |table| table.get(key, SeqNo::MAX, key_hash).transpose())
+        tables.filter_map(move |table| {
+            match self.partial.as_ref().and_then(|tree| tree.open_table(table)) {
+                Some(table) => table.get_entry(key, key_hash).transpose(),
+                None => table.get(key, SeqNo::MAX, key_hash).transpose(),
+            }
+        })
     }
 
     /// Returns, for each run, an iterator over its entries with `start <= key < end`.
-    fn iterate_runs(
-        &self,
-        start: &[u8],
-        end: &[u8],
+    fn iterate_runs<'a>(
+        &'a self,
+        start: &'a [u8],
+        end: &'a [u8],
     ) -> impl Iterator<Item = impl Iterator<Item = EntryResult>> {
-        let read_table = move |table: &Table| table.range(UserKey::from(start)..);
+        let read_table = move |table: &'a Table| match self
+            .partial
+            .as_ref()
+            .and_then(|tree| tree.open_table(table))
+        {
+            Some(table) => Either::Left(table.iterate_entries(start)),
+            None => Either::Right(table.range(UserKey::from(start)..)),
+        };
         // With an upper bound, the engine would search each index and block a second time.
         let is_below_end = move |entry: &EntryResult| !matches!(entry, Ok(entry) if entry.key.user_key[..] >= *end);
         (self.select_runs(PrefixHash::from_range(start, end)).filter(move |_| start < end))
@@ -171,9 +210,11 @@ impl View {
     fn read_value(&self, entry: &InternalValue) -> lsm_tree::Result<Option<Bytes>> {
         Ok(match entry.key.value_type {
             ValueType::Value => Some(Bytes::copy_from_slice(&entry.value)),
-            ValueType::Indirection => {
-                Some(self.blobs.read_blob(&entry.key.user_key, &entry.value)?)
-            }
+            ValueType::Indirection => Some(self.blobs.read_blob(
+                &entry.key.user_key,
+                &entry.value,
+                self.partial.as_ref(),
+            )?),
             ValueType::Tombstone | ValueType::WeakTombstone => None,
         })
     }

@@ -3,6 +3,7 @@
 mod commits;
 mod damage;
 mod golden;
+mod images;
 mod log;
 mod model;
 mod parts;

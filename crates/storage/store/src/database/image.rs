@@ -1,0 +1,112 @@
+//! Copies a checkpoint as its files, and opens such a copy before all of it has arrived.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use vireo_state::Keyspace;
+
+use super::manifest::Manifest;
+use super::purge::Purge;
+use crate::engine::{Engine, ImageFile, PartialFiles, TableList, View, convert_to_batches};
+use crate::{Database, StoreError, remove_tree};
+
+/// The description of the files of one checkpoint.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Image {
+    /// The index of the last commit that the files contain.
+    pub index: u64,
+    purge: Option<Purge>,
+    lists: [TableList; Keyspace::ALL.len()],
+    /// The tables and blob files.
+    pub files: Vec<ImageFile>,
+}
+
+/// An [`Image`] of this database, whose files stay on disk until it is dropped.
+pub struct OpenImage {
+    /// The description.
+    pub image: Image,
+    engine: Arc<Engine>,
+    _views: Vec<View>,
+}
+
+/// Who has written an [`Image`].
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum ImageOrigin {
+    /// This node. The files become the store's.
+    Own,
+    /// A node that may be malicious. The files are converted to rows.
+    Untrusted,
+}
+
+impl OpenImage {
+    /// Passes the content of a file to `visit`, in chunks of `chunk_bytes`. It reports damage only
+    /// after the last chunk. Blocks.
+    pub fn read_file<E: From<StoreError>>(
+        &self,
+        file_index: usize,
+        chunk_bytes: usize,
+        visit: impl FnMut(&[u8]) -> Result<(), E>,
+    ) -> Result<(), E> {
+        self.engine.read_file(&self.image.files[file_index], chunk_bytes, visit)
+    }
+}
+
+impl Database {
+    /// Returns the image of the last checkpoint. Blocks while a checkpoint is being written.
+    pub fn open_image(&self) -> Result<OpenImage, StoreError> {
+        let _checkpoint_guard = self.shared.checkpoint_lock.lock();
+        // After a failed checkpoint the engine's rows do not match the manifest.
+        self.shared.check_failure()?;
+        let Manifest { checkpoint, purge, .. } = self.shared.progress.lock().manifest.clone();
+        let engine = self.shared.get_engine();
+        let (mut lists, mut files, mut views) = (Vec::new(), Vec::new(), Vec::new());
+        for keyspace in Keyspace::ALL {
+            let tree = engine.get_tree(keyspace).create_image()?;
+            lists.push(tree.list);
+            files.extend(tree.files);
+            views.push(tree.view);
+        }
+        let lists = lists.try_into().expect("each keyspace has a list");
+        let image = Image { index: checkpoint.index, purge, lists, files };
+        Ok(OpenImage { image, engine, _views: views })
+    }
+
+    /// Like [`Self::install_batches`], if `batches` are the commits that follow `image`.
+    ///
+    /// `write_pages` must write at least [`PartialFiles::list_required_pages`], and all pages of an
+    /// untrusted image. If it leaves some missing, the caller writes those of
+    /// [`Self::get_partial_files`] later, and reads wait for them meanwhile.
+    pub fn install_image(
+        &self,
+        image: &Image,
+        origin: ImageOrigin,
+        write_pages: impl FnOnce(&PartialFiles) -> Result<(), StoreError>,
+        index: u64,
+        batches: impl Iterator<Item = Result<Bytes, StoreError>>,
+    ) -> Result<(), StoreError> {
+        let budget = self.shared.budget;
+        let manifest = Manifest { purge: image.purge, ..Manifest::from_index(index) };
+        self.replace_engine(manifest, |path| {
+            if origin == ImageOrigin::Untrusted {
+                let (engine, image_path) = (Engine::open(path, budget)?, path.join("image"));
+                let files = PartialFiles::create(&image_path, &image.lists, &image.files)?;
+                write_pages(&files)?;
+                engine.load_batches(index, budget, convert_to_batches(&files).chain(batches))?;
+                return remove_tree(&image_path).map(|()| engine);
+            }
+            let files = Arc::new(PartialFiles::create(path, &image.lists, &image.files)?);
+            write_pages(&files)?;
+            if files.get_missing_bytes() == 0 {
+                files.finish()?;
+            }
+            let engine = Engine::open_partial(path, budget, Some(files))?;
+            engine.load_batches(index, budget, batches).map(|()| engine)
+        })
+    }
+
+    /// Returns the files of a restore that has not finished.
+    pub fn get_partial_files(&self) -> Option<Arc<PartialFiles>> {
+        self.shared.get_engine().partial_files.clone().filter(|files| !files.is_finished())
+    }
+}

@@ -1,0 +1,83 @@
+//! A relay with an empty disk serves before it has read its image.
+
+use toml::toml;
+use vireo_cluster::Node;
+use vireo_faults::Fault;
+use vireo_mirror_source::{SourceState, SourceStatus};
+
+use super::{MessageLog, find_mirror, wait_for_status};
+use crate::support::{TestFederation, stop_node};
+
+#[tokio::test]
+async fn relay_serves_during_its_restore_and_loses_nothing_to_further_faults() {
+    let federation = TestFederation::start_with(2, |spec| {
+        spec.cluster.relays[0].config_overrides = toml! { storage.memory_mib = 8 };
+        spec.cluster.directory_config_overrides = toml! { mirror_host.max_relay_count = 0 };
+    })
+    .await;
+    let (node, mirror) = (federation.get_node(0), federation.get_node(1));
+    let (mut small, mut large) =
+        (MessageLog::create(&federation).await, MessageLog::create(&federation).await);
+    small.save_messages(20, 500).await;
+    for _ in 0..10 {
+        large.save_messages(20, 200_000).await;
+    }
+    replace_log_with_image(&federation).await;
+    // The background copy would take 80 s.
+    set_bandwidth(mirror, 4).await;
+    find_mirror(&federation).await;
+
+    for fault in [Fault::DiskErase, Fault::ProcessKill, Fault::DiskErase] {
+        federation.restart_relay(fault, 0).await;
+        small.assert_complete().await;
+        small.account.assert_key_conflict(small.account.id, small.keys[0], "other content").await;
+        large.save_messages(1, 500).await;
+        let status = wait_for_status(node, is_partly_restored).await;
+        assert!(status.restore_total_bytes >= 40_000_000 && status.missing_bytes > 0, "{status:?}");
+    }
+    assert!(node.fetch_metrics().await.unwrap().sum("vireo_mirror_missing_bytes") > 0.0);
+    let backup = federation.root_directory().join("backup");
+    node.run_admin_command(&["backup", backup.to_str().unwrap()]).await.unwrap_err();
+
+    // Reads wait while the mirror is down, and no row is taken for absent or damaged.
+    mirror.kill().await.unwrap();
+    let restart_mirror = async {
+        wait_for_status(node, |status| status.restore_error.is_some()).await;
+        mirror.update_config(toml! { mirror_host.max_bandwidth_mbit_s = 1000 }).unwrap();
+        mirror.start().unwrap();
+    };
+    tokio::join!(large.assert_complete(), restart_mirror);
+    find_mirror(&federation).await;
+
+    // The store is durable now, so it outlasts a crash together with the loss of the mirror's disk.
+    node.kill().await.unwrap();
+    let erasure = federation.inject_relay_fault(Fault::DiskErase, 1).await;
+    node.start().unwrap();
+    federation.remove_fault(erasure).await.unwrap();
+    small.assert_complete().await;
+    large.assert_complete().await;
+}
+
+/// Erases the mirror of relay 0, and waits until another has an image and a short log.
+pub(super) async fn replace_log_with_image(federation: &TestFederation) {
+    let mirror_index = find_mirror(federation).await;
+    let node = federation.get_node(0);
+    let previous = wait_for_status(node, |_| true).await;
+    federation.restart_relay(Fault::DiskErase, mirror_index).await;
+    wait_for_status(node, |status| {
+        status.state == SourceState::Protected
+            && status.switch_count > previous.switch_count
+            && status.checkpoint_bytes > previous.checkpoint_bytes
+    })
+    .await;
+}
+
+async fn set_bandwidth(mirror: &Node, megabits_per_second: i64) {
+    stop_node(mirror).await;
+    mirror.update_config(toml! { mirror_host.max_bandwidth_mbit_s = megabits_per_second }).unwrap();
+    mirror.start().unwrap();
+}
+
+fn is_partly_restored(status: &SourceStatus) -> bool {
+    status.state == SourceState::PartlyRestored
+}
