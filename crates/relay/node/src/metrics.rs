@@ -155,14 +155,19 @@ impl Relay {
             let peers = relay.get_leader().into_iter().flat_map(|leader| leader.list_peers());
             peers.filter(|peer| peer.state == LinkState::Unreachable).count() as f64
         });
-        let mut register_counter = |name, help, get_value: fn(StoreStatistics) -> u64| {
+        let mut register_counter = |name, help, get_value: fn(StoreStatistics) -> f64| {
             let relay = self.clone();
             register_counter_fn(&mut registry, name, help, move || {
-                get_value(relay.replica.database().collect_statistics()) as f64
+                get_value(relay.replica.database().collect_statistics())
             });
         };
-        register_counter("commit_groups", "Records of the log", |store| store.commit_count);
-        register_counter("commit_bytes", "Size of the log's records", |store| store.commit_bytes);
+        register_counter("commit_groups", "Records of the log", |store| store.commit_count as f64);
+        register_counter("commit_bytes", "Size of the log's records", |store| {
+            store.commit_bytes as f64
+        });
+        register_counter("commit_stall_seconds", "Waits for a checkpoint", |store| {
+            store.stall_duration.as_secs_f64()
+        });
         self.sessions.register_metrics(&mut registry);
         registry
     }
