@@ -290,7 +290,7 @@ pub(crate) fn sum_block_bytes(blocks: &[Block]) -> Result<u64, MirrorRefusal> {
 }
 
 /// A sync covers this much and one more frame of each connection.
-const MAX_BATCH_BYTES: u64 = 1 << 20;
+const MAX_BATCH_BYTES: u64 = 4 << 20;
 /// A source suspects its mirror after four times this silence.
 const THROTTLING_REPORT_INTERVAL: Duration = Duration::from_millis(100);
 const CLOSE_TIMEOUT: Duration = Duration::from_secs(1);

@@ -1,5 +1,6 @@
 //! Moves the memtable into the engine, which lets the caller reuse its log.
 
+use std::thread;
 use std::time::Duration;
 
 use vireo_state::Keyspace;
@@ -13,6 +14,7 @@ use crate::{Pacer, StoreError};
 const MAX_CHECKPOINT_INTERVAL: Duration = Duration::from_secs(30);
 /// At this many uncompacted runs in a keyspace, checkpoints and then commits wait for compaction.
 const MAX_UNCOMPACTED_RUNS: usize = 64;
+const THREAD_NAME: &str = "checkpoint";
 
 impl Database {
     /// Returns a pacer for background work of this thread, such as reading a checkpoint.
@@ -85,16 +87,28 @@ fn flush_memtable(shared: &Shared) -> Result<(), StoreError> {
     let sequence = manifest.allocate_sequence(engine.get_next_sequence());
     manifest.table_bounds.end_sequence = Some(sequence + 1);
     shared.retry_while_disk_full(|| manifest.write_to(&shared.directory))?;
-    let mut pacer = Pacer::new(engine.cpu_budget.clone());
-    for keyspace in Keyspace::ALL {
-        let version = shared.retry_while_disk_full(|| {
+    let write_keyspace = |keyspace| {
+        let mut pacer = Pacer::new(engine.cpu_budget.clone());
+        shared.retry_while_disk_full(|| {
             let pace = |_: &_| pacer.record_row(|| compute_lag(shared));
             let changes = frozen.iterate_changes(keyspace).inspect(pace);
             engine.get_tree(keyspace).write_changes(sequence, changes)
-        })?;
-        if let Some(version) = version {
-            manifest.table_bounds.min_versions[keyspace as usize] = version;
-        }
+        })
+    };
+    // Each keyspace takes about eight syncs in a row, for which a busy disk would stall the commits.
+    let versions = thread::scope(|scope| {
+        let threads = Keyspace::ALL.map(|keyspace| {
+            let builder = thread::Builder::new().name(THREAD_NAME.to_owned());
+            builder.spawn_scoped(scope, move || write_keyspace(keyspace))
+        });
+        threads.map(|thread| {
+            let thread =
+                thread.map_err(StoreError::from_io("start a thread for", &shared.directory))?;
+            thread.join().unwrap_or_else(|_| Err(StoreError::Panicked(THREAD_NAME.to_owned())))
+        })
+    });
+    for (min_version, version) in manifest.table_bounds.min_versions.iter_mut().zip(versions) {
+        *min_version = version?.unwrap_or(*min_version);
     }
     manifest.checkpoint = position;
     shared.retry_while_disk_full(|| manifest.write_to(&shared.directory))?;

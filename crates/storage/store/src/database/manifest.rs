@@ -31,7 +31,7 @@ pub(super) struct Manifest {
     /// Every keyspace contains the commits up to this position.
     pub checkpoint: Position,
     /// No keyspace contains a commit above this index. It exceeds `checkpoint.index` while a
-    /// checkpoint is written, because the keyspaces are updated one after another.
+    /// checkpoint is written, because each keyspace is updated by itself.
     pub max_written_index: u64,
     /// A row with the engine's sequence number `sequence_offset + n` was written after commit `n`.
     /// `None` until the first checkpoint, because older rows have other numbers.
