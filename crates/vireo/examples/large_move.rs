@@ -34,6 +34,9 @@ struct Arguments {
     bystander_count: usize,
     #[arg(long, default_value_t = 100.0)]
     bandwidth_mbit_s: f64,
+    /// Round trip between the source and the destination
+    #[arg(long, default_value_t = 0)]
+    round_trip_ms: u64,
     /// Rate of messages to the account during the move
     #[arg(long, default_value_t = 200)]
     messages_per_second: u32,
@@ -47,11 +50,14 @@ async fn main() -> Result<()> {
         mail_mib,
         bystander_count,
         bandwidth_mbit_s,
+        round_trip_ms,
         messages_per_second,
     } = Arguments::parse();
     let directory = tempfile::tempdir()?;
     let cluster = ClusterSpec::new(binary.canonicalize()?, directory.path(), 3);
-    let network = Some(NetworkSpec::default());
+    let (near, far) = (Duration::ZERO, Duration::from_millis(round_trip_ms));
+    let site_round_trips = vec![vec![near, far], vec![far, near]];
+    let network = Some(NetworkSpec { site_round_trips, ..NetworkSpec::default() });
     let testbed =
         Testbed::start(TestbedSpec { cluster, limits: Vec::new(), network, preload: false })
             .await?;

@@ -14,6 +14,7 @@ use vireo_protocol::{
 use vireo_state::{ReadError, ScanLimit};
 
 use super::PlacementHandler;
+use super::chunk_delays::ChunkDelays;
 use super::rows::{TRANSFERRED_TABLES, find_invalid_envelope, get_row_kind};
 use crate::account::AccountTransaction;
 use crate::damage::{UnreadableRow, ignore_damage};
@@ -36,6 +37,7 @@ pub(super) struct Export {
     next_chunks: VecDeque<Arc<Chunk>>,
     /// How many of the first `next_chunks` are on their way.
     pushed_count: usize,
+    delays: ChunkDelays,
     /// The size of the account at the start.
     initial_bytes: u64,
     /// The last key that the scan has sent, or none once it has sent every table.
@@ -61,6 +63,7 @@ impl Export {
             chunk: None,
             next_chunks: VecDeque::new(),
             pushed_count: 0,
+            delays: ChunkDelays::default(),
             initial_bytes: 0,
             cursor: Some(Bytes::new()),
             dirty_keys: Arc::default(),
@@ -148,6 +151,7 @@ impl PlacementHandler<'_> {
         let has_next_chunk = export.chunk.as_ref().is_some_and(|chunk| chunk.release.is_none());
         if has_next_chunk && pull.chunk_index == export.pull.chunk_index + 1 {
             (export.pull, export.chunk) = (pull, export.next_chunks.pop_front());
+            export.delays.record_acknowledgement(uptime);
             if export.pushed_count > 0 {
                 export.pushed_count -= 1;
                 return self.push_chunks(hosting);
@@ -155,6 +159,7 @@ impl PlacementHandler<'_> {
         }
         // The destination has ignored the chunks that followed a lost one.
         export.pushed_count = 0;
+        export.delays.discard_sent_chunks();
         if pull.chunk_index != export.pull.chunk_index {
             // The destination ignores this unless a replayed request has restarted the export.
             self.transaction.outputs.push(Output::new_pull_reply(peer, &pull, PullResult::Restart));
@@ -173,8 +178,8 @@ impl PlacementHandler<'_> {
         Ok(())
     }
 
-    /// Sends chunks ahead of their requests once the copy has outlasted the account's initial size.
-    /// At one chunk for each round trip, the copy of a busy account might never end.
+    /// Sends chunks ahead of their requests while they wait in no queue, and in any case once the copy
+    /// has outlasted the account's initial size: that of a busy account might otherwise never end.
     fn push_chunks(&mut self, hosting: Hosting) -> Result {
         let chunk_bytes = self.transaction.config.chunk_bytes;
         // One chunk replaces the acknowledged one, and the other widens the window.
@@ -182,8 +187,9 @@ impl PlacementHandler<'_> {
             let Some(export) = &self.export else { break };
             let others =
                 self.transfers.exports.values().filter(|other| other.account() != self.account);
-            let may_push = export.pull.chunk_index
-                > export.initial_bytes / chunk_bytes as u64 + LAG_CHUNKS
+            let is_lagging =
+                export.pull.chunk_index > export.initial_bytes / chunk_bytes as u64 + LAG_CHUNKS;
+            let may_push = (is_lagging || export.delays.has_spare_capacity())
                 && export.remaining_chunk_count > 0
                 && export.fenced_at.is_none()
                 && export.pushed_count == export.next_chunks.len()
@@ -202,6 +208,7 @@ impl PlacementHandler<'_> {
             // The chunk that ends the pre-copy may be small, and would overtake the others on the link.
             if export.remaining_chunk_count > 0 {
                 export.pushed_count += 1;
+                export.delays.record_send(self.transaction.runtime.uptime);
                 let chunk_index = export.pull.chunk_index + export.pushed_count as u64;
                 let pull = Pull { chunk_index, ..export.pull };
                 self.transaction.outputs.push(Output::new_pull_reply(
@@ -284,6 +291,7 @@ impl PlacementHandler<'_> {
     fn send_chunk(&mut self, hosting: Hosting) -> Result {
         if let Some((chunk, export)) = self.build_chunk(hosting)?.zip(self.export.as_mut()) {
             export.chunk = Some(Arc::new(chunk.clone()));
+            export.delays.record_send(self.transaction.runtime.uptime);
             let pull = export.pull;
             self.transaction.outputs.push(Output::new_pull_reply(
                 pull.route.home,

@@ -1,0 +1,96 @@
+//! Tells from the delays of an export's chunks whether more of them may be in flight.
+//!
+//! A chunk that waits in a queue, on the link or at either relay, delays other accounts' messages as
+//! much. See `journal/bulk-copies.md`.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
+pub(super) struct ChunkDelays {
+    /// For each unacknowledged chunk, oldest first: when it was sent, and how many were then in flight.
+    sent_chunks: VecDeque<(Duration, u32)>,
+    min_delay: Option<Duration>,
+    /// How many chunks may be in flight beside the requested one.
+    extra_count: u32,
+    /// The acknowledgements until `extra_count` may grow again.
+    remaining_hold_count: u32,
+}
+
+impl ChunkDelays {
+    pub fn record_send(&mut self, uptime: Duration) {
+        self.sent_chunks.push_back((uptime, self.sent_chunks.len() as u32 + 1));
+    }
+
+    /// The first acknowledgement only sets the minimum, so a small account gets no window.
+    pub fn record_acknowledgement(&mut self, uptime: Duration) {
+        let Some((sent_at, in_flight_count)) = self.sent_chunks.pop_front() else { return };
+        let delay = uptime.saturating_sub(sent_at);
+        let max_delay = self.min_delay.map(|min| (min + MAX_QUEUE_DELAY).min(MAX_DELAY));
+        self.min_delay = Some(self.min_delay.map_or(delay, |min| min.min(delay)));
+        let Some(max_delay) = max_delay else { return };
+        if delay > max_delay {
+            // At the rate that this chunk has seen, so many take `max_delay`.
+            let count = (max_delay * in_flight_count).div_duration_f64(delay) as u32;
+            self.extra_count = self.extra_count.min(count.saturating_sub(1));
+            self.remaining_hold_count = HOLD_COUNT;
+        } else if self.remaining_hold_count > 0 {
+            self.remaining_hold_count -= 1;
+        } else {
+            self.extra_count = self.extra_count.max(in_flight_count);
+        }
+    }
+
+    /// Chunks that are sent again have no meaningful delay, and show that the window was too large.
+    pub fn discard_sent_chunks(&mut self) {
+        if !self.sent_chunks.is_empty() {
+            *self = Self {
+                min_delay: self.min_delay,
+                remaining_hold_count: HOLD_COUNT,
+                ..Self::default()
+            };
+        }
+    }
+
+    /// Returns whether a further chunk may be sent.
+    pub fn has_spare_capacity(&self) -> bool {
+        self.extra_count > 0 && self.sent_chunks.len() as u32 <= self.extra_count
+    }
+}
+
+const MAX_QUEUE_DELAY: Duration = Duration::from_millis(20);
+/// A chunk that takes longer is limited by the bandwidth, and a second one would only wait.
+const MAX_DELAY: Duration = Duration::from_secs(1);
+/// A slow link thus has a second chunk in its queue for a few percent of the time.
+const HOLD_COUNT: u32 = 32;
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Returns the total time of 200 chunks, and the longest wait in the link's queue, in milliseconds.
+    fn simulate_copy(round_trip_ms: u64, transmission_ms: u64) -> (u64, u64) {
+        let (mut delays, mut arrivals) = (ChunkDelays::default(), VecDeque::new());
+        let (mut now, mut link_free_at, mut max_wait) = (0, 0_u64, 0);
+        for _ in 0..200 {
+            while arrivals.is_empty() || (delays.has_spare_capacity() && arrivals.len() < 16) {
+                delays.record_send(Duration::from_millis(now));
+                max_wait = max_wait.max(link_free_at.saturating_sub(now));
+                link_free_at = link_free_at.max(now) + transmission_ms;
+                arrivals.push_back(link_free_at + round_trip_ms);
+            }
+            now = arrivals.pop_front().unwrap();
+            delays.record_acknowledgement(Duration::from_millis(now));
+        }
+        (now, max_wait)
+    }
+
+    #[test]
+    fn window_fills_a_long_link_and_keeps_the_queue_of_a_slow_one_short() {
+        let (duration, max_wait) = simulate_copy(100, 4);
+        assert!(duration < 200 * 104 / 8 && max_wait <= 20, "{duration} {max_wait}");
+        let (duration, max_wait) = simulate_copy(10, 42);
+        assert!(duration < 200 * 52 && max_wait <= 2 * 42, "{duration} {max_wait}");
+        assert_eq!(simulate_copy(10, 2000), (200 * 2010, 0));
+    }
+}
