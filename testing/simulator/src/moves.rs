@@ -76,10 +76,11 @@ fn destination_that_was_paused_beyond_the_delay_tries_the_move_first() {
     }
 }
 
-/// The account receives 1.5 chunks in each round trip. Each message takes one step.
+/// The account receives 1.5 chunks in each round trip. Each message takes one step. An early loss closes
+/// the window, which then opens only because the copy lags.
 #[test]
 fn move_of_an_account_that_grows_by_over_a_chunk_in_each_round_trip_ends() {
-    for lost_chunk_index in [None, Some(20)] {
+    for lost_chunk_index in [None, Some(1), Some(3), Some(5), Some(8)] {
         let mut pair = crate::accounts::create_pair(|config| config.chunk_bytes = 20_000);
         let flow = FlowId { sender: ACCOUNTS[1], device: create_device_id(0), recipient: ACCOUNT };
         let route = pair.get_route(ACCOUNT).move_to(create_relay_id(1));

@@ -71,7 +71,8 @@ impl Writer {
     }
 
     /// Adds this writer's writes to each later group, so that they are atomic with the group and
-    /// reported before its other commits. Replaces the queue's previous such writer.
+    /// reported before its other commits. They end its payload, which equals any other order because
+    /// no two writers share a key. Replaces the queue's previous such writer.
     ///
     /// `write_rows` runs on a storage thread. It takes whether the group has other writes, and
     /// returns the callback for the success of its own, if it has any.

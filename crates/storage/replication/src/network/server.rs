@@ -56,7 +56,7 @@ async fn serve_connection(node: Arc<Node>, stream: ServerStream) -> io::Result<(
     let mut connection = Framed::new(stream, FrameCodec::new(MAX_FRAME_BYTES));
     let report_delay = node.connector.timeout / 8;
     let mut handler = Handler { node: node.clone(), address: String::new(), snapshot: None };
-    // They reach openraft in order, and share or overlap their syncs.
+    // They share or overlap their syncs. If openraft gets two out of order, it reports a conflict.
     let mut appends = FuturesOrdered::new();
     loop {
         let request = tokio::select! {

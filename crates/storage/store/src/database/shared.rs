@@ -21,6 +21,8 @@ use crate::{Position, Statistics, StoreError};
 
 const MIN_DISK_FULL_RETRY_DELAY: Duration = Duration::from_millis(50);
 const MAX_DISK_FULL_RETRY_DELAY: Duration = Duration::from_secs(1);
+/// A checkpoint takes a dozen syncs in a row, however small it is.
+const MIN_WRITE_BUFFER_MARGIN_BYTES: u64 = 4 << 20;
 
 /// Locks are acquired in the order of their fields.
 pub(crate) struct Shared {
@@ -173,7 +175,9 @@ impl Shared {
     /// Returns whether commits must wait for the next checkpoint to start. The margin lets them
     /// continue while the checkpoint thread wakes up.
     pub(super) fn is_write_buffer_full(&self, progress: &Progress) -> bool {
-        progress.active.memory_bytes >= self.budget.write_buffer_bytes / 4 * 5
+        let buffer_bytes = self.budget.write_buffer_bytes;
+        let margin_bytes = (buffer_bytes / 4).max(buffer_bytes.min(MIN_WRITE_BUFFER_MARGIN_BYTES));
+        progress.active.memory_bytes >= buffer_bytes + margin_bytes
             || progress.active.payload_bytes >= self.budget.log_bytes / 4 * 5
     }
 
