@@ -13,6 +13,8 @@ pub(crate) struct SendCredit {
     window_bytes: u64,
     /// The bytes outstanding after the last delivery that fitted the backlog's share.
     backlog_peak_bytes: u64,
+    /// The size of the recent deliveries, which decays exponentially.
+    recent_bytes: u64,
 }
 
 impl SendCredit {
@@ -38,6 +40,16 @@ impl SendCredit {
 
     pub fn record_delivery(&mut self, byte_count: u64) {
         self.sent_bytes += byte_count;
+        self.recent_bytes += byte_count;
+    }
+
+    /// Returns the memory for the verdicts of the recent deliveries. Only this side can raise it.
+    pub fn get_verdict_bytes(&self) -> u64 {
+        self.recent_bytes.min(MAX_VERDICT_BYTES)
+    }
+
+    pub fn decay_recent_bytes(&mut self) {
+        self.recent_bytes -= self.recent_bytes.div_ceil(4);
     }
 
     fn get_outstanding_bytes(&self, reserved_bytes: u64) -> u64 {
@@ -126,3 +138,5 @@ impl ReceiveCredit {
 const LIVE_DEMAND_WEIGHT: u64 = 64;
 /// Leaves room for replies, which need no credit.
 const READ_AHEAD_BYTES: u64 = 256 << 10;
+/// About 7,000 verdicts, which is the traffic of many ticks.
+const MAX_VERDICT_BYTES: u64 = 4 << 20;

@@ -302,12 +302,16 @@ impl Link {
 
     /// Returns the memory of unprocessed frames above which the connection must not be read.
     pub fn get_read_limit(&self) -> u64 {
-        self.connection.as_ref().map_or(0, |connection| connection.receive_credit.get_read_limit())
+        self.connection.as_ref().map_or(0, |connection| {
+            connection.receive_credit.get_read_limit() + connection.send_credit.get_verdict_bytes()
+        })
     }
 
     /// Returns the weighted size of a connected peer's recent deliveries, and decays it.
     pub fn take_demand(&mut self) -> Option<u64> {
-        Some(self.connection.as_mut()?.receive_credit.take_demand())
+        let connection = self.connection.as_mut()?;
+        connection.send_credit.decay_recent_bytes();
+        Some(connection.receive_credit.take_demand())
     }
 
     /// Sets the connected peer's share of the receive budget.

@@ -47,6 +47,11 @@ impl Permit {
         self.peer.read_limits.get_unprocessed_bytes()
     }
 
+    /// Returns whether the frame is a delivery.
+    pub fn has_credit(&self) -> bool {
+        self.credit_bytes > 0
+    }
+
     /// Adds the permit to `permits`. Consecutive ones of a connection are then returned in one step.
     pub fn merge_into(mut self, permits: &mut Vec<Self>) {
         match permits.last_mut() {

@@ -50,6 +50,7 @@ pub(crate) struct Batch {
     pub replies: Vec<Option<Reply>>,
     /// One for each `Output::AdminReply`, in order.
     pub admin_replies: Vec<Option<AdminReply>>,
+    /// Of the deliveries, whose credit returns once they are durable.
     pub permits: Vec<Permit>,
     /// The highest urgency among `replies` and the verdicts that the batch has received.
     pub urgency: Urgency,
@@ -177,6 +178,8 @@ impl<R: Role> Runner<R> {
         let mut inputs = resumed_inputs
             .chain(std::mem::take(&mut self.unhandled_inputs))
             .chain(inputs.into_iter().zip(permits));
+        // Only credit waits for the commit. A verdict that did would stop the link's reader.
+        let mut handled_permits = Vec::new();
         let deadline = Instant::now() + MAX_HANDLING_TIME;
         for (index, (input, permit)) in inputs.by_ref().enumerate() {
             let permit = match input {
@@ -194,14 +197,17 @@ impl<R: Role> Runner<R> {
                     permit
                 }
             };
-            if let Some(permit) = permit {
-                permit.merge_into(&mut batch.permits);
+            match permit {
+                Some(permit) if permit.has_credit() => permit.merge_into(&mut batch.permits),
+                Some(permit) => permit.merge_into(&mut handled_permits),
+                None => {}
             }
             if (index + 1) % INPUTS_PER_TIME_CHECK == 0 && Instant::now() > deadline {
                 break;
             }
         }
         self.unhandled_inputs.extend(inputs);
+        drop(handled_permits);
         let delay = self.partition.poll(&mut context);
         self.attach_replies(&mut batch);
         self.role.commit_batch(&mut self.state.writer, batch);
