@@ -20,6 +20,7 @@ use hyper_util::service::TowerToHyperService;
 use rustix::process::{Resource, getrlimit};
 use rustls::server::Acceptor;
 use rustls::{HandshakeKind, ServerConfig};
+use tokio::io::AsyncWriteExt;
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::task::coop::unconstrained;
@@ -35,12 +36,13 @@ use vireo_transport::{Balancers, MonitoredStream, bind_tcp_listener, read_proxy_
 
 use crate::api::config::ApiConfig;
 use crate::api::handshakes::HandshakeQueue;
+use crate::api::held_writes::{HeldWrites, WriteHold};
 use crate::api::metrics::ApiMetrics;
 use crate::event_loop::Stream;
 
 /// A connection while Tokio serves it, with or without TLS.
 pub(crate) type HttpStream = Either<Box<TlsStream<Socket>>, Socket>;
-type Socket = Pin<Box<TimeoutWriter<MonitoredStream<TcpStream>>>>;
+type Socket = HeldWrites<Pin<Box<TimeoutWriter<MonitoredStream<TcpStream>>>>>;
 
 /// Prepares `stream` for an event loop. Appends the plaintext that it has buffered to `received`.
 pub(crate) fn detach_stream(stream: HttpStream, received: &mut BytesMut) -> io::Result<Stream> {
@@ -51,7 +53,10 @@ pub(crate) fn detach_stream(stream: HttpStream, received: &mut BytesMut) -> io::
         }
         Either::Right(socket) => (socket, None),
     };
-    Stream::new(TimeoutWriter::get_ref(&socket).get_ref(), tls, received)
+    let (socket, held_bytes) = socket.into_parts();
+    let mut stream = Stream::new(TimeoutWriter::get_ref(&socket).get_ref(), tls, received)?;
+    stream.held_bytes = held_bytes;
+    Ok(stream)
 }
 
 /// The origin of a request, which handlers get as a request extension.
@@ -62,6 +67,7 @@ pub(crate) struct Client {
     pub is_proxied: bool,
     /// The oldest supported version, until a WebSocket handshake has selected one.
     pub protocol_version: u32,
+    pub write_hold: WriteHold,
     permit: Arc<ConnectionPermit>,
 }
 
@@ -133,6 +139,7 @@ pub(crate) async fn accept_connections(
                 address,
                 is_proxied: tls_config.is_none(),
                 protocol_version: vireo_protocol::MIN_PROTOCOL_VERSION,
+                write_hold: WriteHold::default(),
                 permit: Arc::new(permit),
             };
             serve_connection(stream, client, tls_config, &handshakes, router).await
@@ -154,9 +161,9 @@ async fn serve_connection(
 ) -> io::Result<()> {
     let mut stream = TimeoutWriter::new(stream);
     stream.set_timeout(Some(WRITE_STALL_TIMEOUT));
-    let stream = Box::pin(stream);
+    let stream = HeldWrites::new(Box::pin(stream), client.write_hold.clone());
     let stream: HttpStream = match tls_config {
-        Some(config) => accept_tls(stream, config, handshakes, &client.permit.metrics).await?,
+        Some(config) => accept_tls(stream, config, handshakes, &client).await?,
         None => Either::Right(stream),
     };
     let router = TowerToHyperService::new(router);
@@ -185,11 +192,12 @@ async fn accept_tls(
     stream: Socket,
     config: Arc<ServerConfig>,
     handshakes: &HandshakeQueue,
-    metrics: &ApiMetrics,
+    client: &Client,
 ) -> io::Result<HttpStream> {
+    let metrics = &client.permit.metrics;
     let start =
         timeout(STALL_TIMEOUT, LazyConfigAcceptor::new(Acceptor::default(), stream)).await??;
-    let socket = TimeoutWriter::get_ref(&start.io).get_ref();
+    let socket = TimeoutWriter::get_ref(start.io.get_ref()).get_ref();
     // Only a device that reconnects without a waiting request names no protocol.
     let is_urgent = start.client_hello().alpn().is_some();
     let mut next_byte = [0];
@@ -204,7 +212,17 @@ async fn accept_tls(
         metrics.count_handshake("skipped");
         return Err(io::Error::other("it closed or timed out before its handshake started"));
     }
-    let stream = async { timeout(STALL_TIMEOUT, start.into_stream(config)).await? }
+    let handshake = async {
+        client.write_hold.set_held(true);
+        let result = start.into_stream(config).into_fallible().await;
+        client.write_hold.set_held(false);
+        match result {
+            Ok(stream) => Ok(stream),
+            // The held bytes include the alert.
+            Err((error, mut socket)) => socket.flush().await.and(Err(error)),
+        }
+    };
+    let stream = async { timeout(STALL_TIMEOUT, handshake).await? }
         .await
         .inspect_err(|_| metrics.count_handshake("failed"))?;
     handshakes.record_completion();

@@ -11,6 +11,7 @@ mod dispatcher;
 mod ephemeral_checks;
 mod framing;
 mod handshakes;
+mod held_writes;
 mod http;
 mod invites;
 mod listener;

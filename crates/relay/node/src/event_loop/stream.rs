@@ -4,7 +4,7 @@ use std::io::{self, BufRead, ErrorKind, IoSlice, Read, Write};
 use std::net::{Shutdown, TcpStream};
 use std::os::fd::{AsFd, AsRawFd, RawFd};
 
-use bytes::{Buf, BytesMut};
+use bytes::{Buf, BufMut, BytesMut};
 use vireo_transport::LossWatch;
 
 pub(super) const READ_BUFFER_BYTES: usize = 64 << 10;
@@ -62,14 +62,19 @@ impl SocketReader<'_> {
 
 pub(crate) struct Stream {
     socket: TcpStream,
-    layer: Layer,
+    /// None for a plain connection.
+    tls: Option<Tls>,
+    /// Bytes for the socket, which precede the records that `tls` has queued.
+    unsent: BytesMut,
+    /// Bytes for the socket that wait for the first [`Self::queue_bytes`], and precede those.
+    pub held_bytes: BytesMut,
     /// Present on a link to a peer.
     pub loss_watch: Option<LossWatch>,
 }
 
-enum Layer {
-    Plain { unsent: BytesMut },
-    Tls { connection: rustls::Connection, is_closed: bool },
+struct Tls {
+    connection: rustls::Connection,
+    is_closed: bool,
 }
 
 impl Stream {
@@ -80,16 +85,18 @@ impl Stream {
         tls: Option<rustls::Connection>,
         received: &mut BytesMut,
     ) -> io::Result<Self> {
-        let layer = match tls {
+        let tls = match tls {
             Some(mut connection) => {
                 // The callers write again only after a complete flush.
                 connection.set_buffer_limit(None);
                 let is_closed = take_plaintext(&mut connection, received)?;
-                Layer::Tls { connection, is_closed }
+                Some(Tls { connection, is_closed })
             }
-            None => Layer::Plain { unsent: BytesMut::new() },
+            None => None,
         };
-        Ok(Self { socket: socket.as_fd().try_clone_to_owned()?.into(), layer, loss_watch: None })
+        let socket = socket.as_fd().try_clone_to_owned()?.into();
+        let (unsent, held_bytes) = Default::default();
+        Ok(Self { socket, tls, unsent, held_bytes, loss_watch: None })
     }
 
     pub fn get_socket(&self) -> RawFd {
@@ -103,14 +110,14 @@ impl Stream {
         reader: &mut SocketReader<'_>,
         received: &mut BytesMut,
     ) -> io::Result<bool> {
-        if let Layer::Tls { is_closed: true, .. } = self.layer {
+        if let Some(Tls { is_closed: true, .. }) = self.tls {
             return Err(create_closed_error());
         }
         let mut bytes = reader.read_from(&self.socket)?;
         let has_arrival = !bytes.is_empty();
-        match &mut self.layer {
-            Layer::Plain { .. } => received.extend_from_slice(bytes),
-            Layer::Tls { connection, is_closed } => {
+        match &mut self.tls {
+            None => received.extend_from_slice(bytes),
+            Some(Tls { connection, is_closed }) => {
                 received.reserve(bytes.len());
                 while !bytes.is_empty() && !*is_closed {
                     connection.read_tls(&mut bytes)?;
@@ -126,16 +133,23 @@ impl Stream {
 
     /// Queues `bytes` for [`Self::flush`].
     pub fn queue_bytes(&mut self, bytes: &[u8]) -> io::Result<()> {
-        match &mut self.layer {
-            Layer::Plain { unsent } => unsent.extend_from_slice(bytes),
-            Layer::Tls { connection, .. } => connection.writer().write_all(bytes)?,
+        if !self.held_bytes.is_empty() {
+            self.unsent = std::mem::take(&mut self.held_bytes);
+        }
+        let Some(Tls { connection, .. }) = &mut self.tls else {
+            self.unsent.extend_from_slice(bytes);
+            return Ok(());
+        };
+        connection.writer().write_all(bytes)?;
+        while !self.unsent.is_empty() && connection.wants_write() {
+            connection.write_tls(&mut (&mut self.unsent).writer())?;
         }
         Ok(())
     }
 
     /// Queues the end of the TLS stream.
     pub fn queue_close(&mut self) {
-        if let Layer::Tls { connection, .. } = &mut self.layer {
+        if let Some(Tls { connection, .. }) = &mut self.tls {
             connection.send_close_notify();
         }
     }
@@ -145,16 +159,16 @@ impl Stream {
     pub fn flush(&mut self) -> io::Result<usize> {
         let mut byte_count = 0;
         while self.has_unsent_bytes() {
-            let result = match &mut self.layer {
-                Layer::Plain { unsent } => self.socket.write(unsent).inspect(|&length| {
-                    unsent.advance(length);
-                    if unsent.is_empty() {
-                        *unsent = BytesMut::new();
-                    }
-                }),
-                Layer::Tls { connection, .. } => {
+            let result = match &mut self.tls {
+                Some(Tls { connection, .. }) if self.unsent.is_empty() => {
                     connection.write_tls(&mut SocketWriter(&self.socket))
                 }
+                _ => self.socket.write(&self.unsent).inspect(|&length| {
+                    self.unsent.advance(length);
+                    if self.unsent.is_empty() {
+                        self.unsent = BytesMut::new();
+                    }
+                }),
             };
             match result {
                 Err(error) if error.kind() == ErrorKind::WouldBlock => break,
@@ -165,10 +179,9 @@ impl Stream {
     }
 
     pub fn has_unsent_bytes(&self) -> bool {
-        match &self.layer {
-            Layer::Plain { unsent } => !unsent.is_empty(),
-            Layer::Tls { connection, .. } => connection.wants_write(),
-        }
+        !self.unsent.is_empty()
+            || (self.held_bytes.is_empty()
+                && self.tls.as_ref().is_some_and(|tls| tls.connection.wants_write()))
     }
 
     pub fn shut_down_output(&self) -> io::Result<()> {

@@ -29,6 +29,7 @@ pub(super) async fn upgrade_to_socket(
     };
     let response = create_response_with_body(&request, Body::empty)
         .map_err(|error| Problem::new_malformed(error.to_string()))?;
+    client.write_hold.set_held(true);
     tokio::spawn(async move {
         let Ok(upgraded) = hyper::upgrade::on(request).await else { return };
         let parts =
