@@ -8,11 +8,12 @@ use crate::store::TABLE_PREFIX_BYTES;
 
 /// The bytes of a key after its table's prefix, padded with zeros.
 pub(super) type KeySuffix = [u8; 64];
+type Tag = [u8; 2];
 
 #[derive(Debug)]
 pub(super) struct CachedTable<T> {
-    /// One byte of the key of each row, so that a search reads one row.
-    tags: SmallVec<[u8; 16]>,
+    /// Two bytes of the key of each row, so that a search reads one row.
+    tags: SmallVec<[Tag; 8]>,
     /// In no order. A value of none records that the row is absent.
     rows: Vec<(KeySuffix, Option<T>)>,
     /// Whether every other row is absent.
@@ -76,8 +77,10 @@ impl<T> CachedTable<T> {
     }
 
     fn find_index(&self, suffix: &KeySuffix) -> Option<usize> {
-        memchr::memchr_iter(compute_tag(suffix), &self.tags)
-            .find(|&index| self.rows[index].0 == *suffix)
+        let tag = compute_tag(suffix);
+        memchr::memchr_iter(tag[0], self.tags.as_flattened())
+            .map(|offset| offset / size_of::<Tag>())
+            .find(|&index| self.tags[index] == tag && self.rows[index].0 == *suffix)
     }
 
     fn remove_index(&mut self, index: usize) {
@@ -96,7 +99,7 @@ impl<T: 'static> UntypedTable for CachedTable<T> {
     }
 
     fn count_heap_bytes(&self) -> usize {
-        self.rows.capacity() * (size_of::<(KeySuffix, Option<T>)>() + 1)
+        self.rows.capacity() * (size_of::<(KeySuffix, Option<T>)>() + size_of::<Tag>())
     }
 }
 
@@ -108,8 +111,8 @@ pub(super) fn get_key_suffix(key: &[u8]) -> KeySuffix {
 }
 
 /// Keys consist of public keys. Ones that are chosen to collide cost a comparison with each row.
-fn compute_tag(suffix: &KeySuffix) -> u8 {
-    suffix[1] ^ suffix[34]
+fn compute_tag(suffix: &KeySuffix) -> Tag {
+    [suffix[1] ^ suffix[34], suffix[4] ^ suffix[37]]
 }
 
 /// For each table. Beyond it, a new row replaces another.
