@@ -3,7 +3,7 @@
 use rand::SeedableRng;
 use rand::rngs::StdRng;
 use rand::seq::SliceRandom;
-use vireo_link::FrameCompactor;
+use vireo_link::{CreditUser, FrameCompactor, Link, Origin};
 use vireo_protocol::*;
 
 const IDS: [RelayId; 2] = [RelayId([1; 32]), RelayId([2; 32])];
@@ -49,6 +49,27 @@ impl Pair {
             LinkFrame::Receipt(Signed { record, signature: Signature([3; 64]) }),
         )
     }
+}
+
+#[test]
+fn recent_deliveries_raise_the_read_limit_for_their_verdicts_up_to_a_bound() {
+    let now = std::time::Duration::ZERO;
+    let mut link = Link::new(now, IDS[0], IDS[1], 0);
+    let id = link.handle_connection(now, Origin::Dialed, now, PROTOCOL_VERSION).unwrap();
+    let idle_limit = link.get_read_limit();
+    let credit = LinkFrame::Credit { completed_bytes: 0, window_bytes: u64::MAX };
+    link.handle_frame(now, id, credit).unwrap();
+    assert_eq!(link.get_read_limit(), idle_limit, "the peer has raised the limit");
+    for index in 0..10_000 {
+        let message = PeerMessage::FlowRequest(create_request(index));
+        let user = CreditUser { partition_index: 0, class: vireo_core::TrafficClass::Live };
+        link.reserve_credit(user, message.get_credit_bytes() as u64);
+        link.send_frame(now, LinkFrame::Message(message));
+        link.poll_transmit(id, || None);
+    }
+    assert_eq!(link.get_read_limit(), idle_limit + (4 << 20));
+    (0..60).for_each(|_| _ = link.take_demand());
+    assert_eq!(link.get_read_limit(), idle_limit);
 }
 
 #[test]
