@@ -22,7 +22,7 @@ use crate::{AdminResponse, Input, LookupResult, Output, Result, RuntimeStatus};
 /// The volatile state of each component of a partition. A crash loses it.
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub(crate) struct StateMachines {
-    scheduler: Scheduler,
+    pub scheduler: Scheduler,
     retirements: Retirements,
     sender_checks: SenderChecks,
     index_scans: IndexScans,

@@ -22,6 +22,7 @@ mod mutant;
 mod output;
 mod partition;
 mod placement;
+mod prefetch;
 mod queue;
 mod recipient;
 mod restrictions;

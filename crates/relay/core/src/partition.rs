@@ -9,6 +9,7 @@ use vireo_state::{ReadError, State};
 
 use crate::account::AccountCache;
 use crate::dispatch::StateMachines;
+use crate::prefetch::prefetch_flows;
 use crate::store::CounterWrite;
 use crate::transaction::{DeferredChanges, Transaction};
 use crate::{AdminQuery, Config, Host, Input, Output, Result, RuntimeStatus};
@@ -78,6 +79,11 @@ impl Partition {
             unavailable_at: Duration::ZERO,
             deferred: DeferredChanges::default(),
         }
+    }
+
+    /// Makes the handling of `inputs` faster, and has no other effect.
+    pub fn prefetch_inputs(&mut self, inputs: &[Input]) {
+        prefetch_flows(&mut self.accounts, &self.machines.scheduler, inputs);
     }
 
     /// Applies one input. Its writes are complete only after the next [`Self::poll`].

@@ -4,12 +4,14 @@ mod key;
 pub mod key_layout;
 mod memory;
 mod migration;
+mod prefetch;
 pub mod prefixes;
 
 use bytes::Bytes;
 pub use key::{Key, MAX_KEY_BYTES, Page, RowSource, decode_row};
 pub use memory::MemoryState;
 pub use migration::{Migration, RowSet, are_migrations_complete, convert_rows, run_migration_step};
+pub use prefetch::prefetch_value;
 
 /// One writer's view of the state. Reads observe the writer's own writes, durable or not.
 ///

@@ -11,6 +11,7 @@ use std::time::Duration;
 use indexmap::IndexMap;
 use smallvec::SmallVec;
 use vireo_protocol::{AccountId, DeviceId, MessageKey, PushSubscription};
+use vireo_state::prefetch_value;
 
 use super::cached_table::{CachedTable, KeySuffix, UntypedTable, get_key_suffix};
 use crate::store::{
@@ -88,6 +89,25 @@ impl AccountCache {
     /// Returns the copy at `index`, unless it has been invalidated since it was found.
     pub fn open_copy(&mut self, index: usize, storage: StorageId) -> Option<CachedCopy<'_>> {
         (self.accounts[index].storage == storage).then_some(CachedCopy { cache: self, index })
+    }
+
+    /// Returns the index of a cached account, for the further prefetches.
+    pub fn prefetch_account(&self, id: AccountId) -> Option<usize> {
+        self.accounts.get_index_of(&id).inspect(|&index| prefetch_value(&self.accounts[index]))
+    }
+
+    pub fn prefetch_tags(&mut self, index: usize, table: Table) {
+        self.accounts[index].select_table(table).inspect(|rows| rows.prefetch_tags());
+    }
+
+    pub fn prefetch_row(&mut self, index: usize, table: Table, key: &[u8]) {
+        if let Some(rows) = self.accounts[index].select_table(table) {
+            rows.prefetch_row(&get_key_suffix(key));
+        }
+    }
+
+    pub fn get_storage(&self, index: usize) -> StorageId {
+        self.accounts[index].storage
     }
 
     pub fn set_savepoint(&mut self) {

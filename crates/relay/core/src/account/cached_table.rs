@@ -3,6 +3,7 @@
 use std::any::Any;
 
 use smallvec::SmallVec;
+use vireo_state::prefetch_value;
 
 use crate::store::TABLE_PREFIX_BYTES;
 
@@ -25,6 +26,11 @@ pub(super) trait UntypedTable: Any {
     fn delete_row(&mut self, suffix: &KeySuffix);
 
     fn count_heap_bytes(&self) -> usize;
+
+    fn prefetch_tags(&self);
+
+    /// Prefetches the row that probably has `suffix`, or the memory for a new one.
+    fn prefetch_row(&mut self, suffix: &KeySuffix);
 }
 
 impl<T> Default for CachedTable<T> {
@@ -77,10 +83,13 @@ impl<T> CachedTable<T> {
     }
 
     fn find_index(&self, suffix: &KeySuffix) -> Option<usize> {
-        let tag = compute_tag(suffix);
+        self.iter_candidates(compute_tag(suffix)).find(|&index| self.rows[index].0 == *suffix)
+    }
+
+    fn iter_candidates(&self, tag: Tag) -> impl Iterator<Item = usize> {
         memchr::memchr_iter(tag[0], self.tags.as_flattened())
             .map(|offset| offset / size_of::<Tag>())
-            .find(|&index| self.tags[index] == tag && self.rows[index].0 == *suffix)
+            .filter(move |&index| self.tags[index] == tag)
     }
 
     fn remove_index(&mut self, index: usize) {
@@ -96,6 +105,18 @@ impl<T> CachedTable<T> {
 impl<T: 'static> UntypedTable for CachedTable<T> {
     fn delete_row(&mut self, suffix: &KeySuffix) {
         self.set_row(suffix, None);
+    }
+
+    fn prefetch_tags(&self) {
+        prefetch_value(&self.tags[..]);
+    }
+
+    fn prefetch_row(&mut self, suffix: &KeySuffix) {
+        let index = self.iter_candidates(compute_tag(suffix)).next();
+        match index {
+            Some(index) => prefetch_value(&self.rows[index]),
+            None => self.rows.spare_capacity_mut().iter().take(1).for_each(prefetch_value),
+        }
     }
 
     fn count_heap_bytes(&self) -> usize {

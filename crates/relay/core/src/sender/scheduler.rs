@@ -17,6 +17,7 @@ use crate::TrafficClass;
 use crate::store::OutboxId;
 use crate::unordered_map::UnorderedMap;
 use vireo_protocol::{MessageKey, RelayId};
+use vireo_state::prefetch_value;
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
 pub(crate) struct Scheduler {
@@ -114,6 +115,13 @@ impl Scheduler {
 
     pub fn is_idle(&self) -> bool {
         self.flows.is_empty() && self.peers.values().all(|queue| queue.backlog.is_idle())
+    }
+
+    pub fn prefetch_flow(&self, id: OutboxId) {
+        if let Some(flow) = self.flows.get(&id) {
+            prefetch_value(flow);
+            flow.in_flight.front().inspect(|entry| prefetch_value(*entry));
+        }
     }
 
     pub fn count_loaded_flows(&self) -> usize {

@@ -51,6 +51,10 @@ impl Task for Socket {
     fn get_socket(&self) -> Option<RawFd> {
         Some(self.stream.get_socket())
     }
+
+    fn prefetch_state(&self) {
+        vireo_state::prefetch_value(&*self.session);
+    }
 }
 
 impl Socket {

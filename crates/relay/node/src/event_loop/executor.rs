@@ -12,6 +12,7 @@ use std::time::{Duration, Instant};
 use mio::unix::SourceFd;
 use mio::{Events, Interest, Poll, Token};
 use slab::Slab;
+use vireo_state::prefetch_value;
 
 use super::inbox::{Inbox, Requests, WAKER_TOKEN};
 use super::spreading::Spreading;
@@ -31,6 +32,7 @@ pub(crate) fn get_current_index() -> Option<usize> {
 pub(super) trait AnyTask: Send {
     fn get_stage(&self) -> Stage;
     fn get_socket(&self) -> Option<RawFd>;
+    fn prefetch_state(&self);
     fn poll(&mut self, context: &mut TaskContext<'_>) -> Next;
 }
 
@@ -41,6 +43,10 @@ impl<T: Task> AnyTask for T {
 
     fn get_socket(&self) -> Option<RawFd> {
         Task::get_socket(self)
+    }
+
+    fn prefetch_state(&self) {
+        Task::prefetch_state(self)
     }
 
     fn poll(&mut self, context: &mut TaskContext<'_>) -> Next {
@@ -205,7 +211,11 @@ impl Executor {
         self.take_requests();
         let mut indexes = std::mem::take(&mut self.running_indexes);
         std::mem::swap(&mut indexes, &mut self.tasks.ready_indexes[stage as usize]);
-        indexes.drain(..).for_each(|index| self.poll_task(index));
+        for (position, &index) in indexes.iter().enumerate() {
+            self.tasks.prefetch_tasks(&indexes[position + 1..]);
+            self.poll_task(index);
+        }
+        indexes.clear();
         self.running_indexes = indexes;
     }
 
@@ -256,6 +266,14 @@ impl Executor {
 }
 
 impl TaskTable {
+    /// Loads the next tasks in three steps, each of which needs the memory of the one before.
+    fn prefetch_tasks(&self, next_indexes: &[usize]) {
+        let get_slot = |position| self.slots.get(*next_indexes.get(position)?);
+        get_slot(2).inspect(|slot| prefetch_value(*slot));
+        get_slot(1).inspect(|slot| prefetch_value(&*slot.task));
+        get_slot(0).inspect(|slot| slot.task.prefetch_state());
+    }
+
     fn has_ready_task(&self, stages: std::ops::RangeTo<usize>) -> bool {
         self.ready_indexes[stages].iter().any(|indexes| !indexes.is_empty())
     }

@@ -40,6 +40,9 @@ pub(crate) trait Task: Send + 'static {
     fn get_socket(&self) -> Option<RawFd> {
         None
     }
+
+    /// Starts to load the memory outside the task that its imminent poll will need.
+    fn prefetch_state(&self) {}
 }
 
 /// The parts of a tick, in order.

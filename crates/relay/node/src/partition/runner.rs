@@ -152,6 +152,7 @@ impl<R: Role> Runner<R> {
         let mut batch = Batch { traces, started_at: Some(Instant::now()), ..Batch::default() };
         // An input has at most two outputs, typically.
         batch.outputs.reserve(2 * inputs.len());
+        self.partition.prefetch_inputs(&inputs);
         let permits = self.store_replies(&inputs, completions);
         let inputs = verify_tagged_batch(
             self.role.federation(),
