@@ -72,7 +72,7 @@ struct QueueState {
     last_group_bytes: usize,
     schedule: Schedule,
     taken_group_count: usize,
-    /// The number, from 1, of the first group that can contain the last immediate commit.
+    /// The number, from 1, of the first group that can contain the last immediate or batched commit.
     last_immediate_group: usize,
     close_error: Option<CommitError>,
 }
@@ -184,7 +184,7 @@ impl CommitQueue {
             return (commit.callback)(Err(error));
         }
         self.0.pending_bytes.fetch_add(commit.get_size(), Ordering::Relaxed);
-        if urgency == Urgency::Immediate {
+        if urgency <= Urgency::Batched {
             let number = state.taken_group_count + 1;
             let previous_number = std::mem::replace(&mut state.last_immediate_group, number);
             if previous_number > self.0.finished_group_count.load(Ordering::Relaxed) {

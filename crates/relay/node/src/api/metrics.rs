@@ -1,6 +1,6 @@
 //! The metrics of the client API.
 
-use std::time::Instant;
+use std::time::Duration;
 
 use prometheus_client::metrics::counter::Counter;
 use prometheus_client::metrics::family::Family;
@@ -56,8 +56,8 @@ impl ApiMetrics {
         self.refusals.get_or_create(&[("code", code.name())]).inc();
     }
 
-    pub(crate) fn observe_submit(&self, received_at: Instant) {
-        self.submit_duration.observe(received_at.elapsed().as_secs_f64());
+    pub(crate) fn observe_submit(&self, duration: Duration) {
+        self.submit_duration.observe(duration.as_secs_f64());
     }
 }
 

@@ -4,7 +4,10 @@ use std::sync::Arc;
 use std::time::Instant;
 
 use tokio::sync::oneshot;
-use vireo_protocol::{AccountResponse, ApiError, ErrorCode, Response};
+use vireo_protocol::{
+    AccountRequest, AccountResponse, ApiError, ErrorCode, NOTIFICATION_REQUEST_ID, Response,
+};
+use vireo_storage::Urgency;
 
 use crate::api::session::{PageRequest, Session};
 
@@ -41,6 +44,23 @@ impl Reply {
         Self(Some(Destination::Subscription { session: session.clone(), request }))
     }
 
+    /// Returns how soon the commit that answers `request` must become durable.
+    pub(crate) fn get_urgency(&self, request: &AccountRequest) -> Urgency {
+        use AccountRequest::{Acknowledge, Submit, SubmitMany};
+        match (request, &self.0) {
+            (
+                Acknowledge(_),
+                Some(Destination::Request { request_id: NOTIFICATION_REQUEST_ID, .. }),
+            ) => Urgency::Deferred,
+            (Acknowledge(_), _) => Urgency::Lazy,
+            (
+                Submit(_) | SubmitMany(_),
+                Some(Destination::Request { session, received_at, .. }),
+            ) if !session.is_in_exchange((*received_at).into()) => Urgency::Batched,
+            _ => Urgency::Immediate,
+        }
+    }
+
     /// Delivers `result`.
     pub fn send(mut self, result: Result<AccountResponse, ApiError>) {
         if let Some(destination) = self.0.take() {
@@ -65,7 +85,9 @@ impl Destination {
             Self::Channel(sender) => _ = sender.send(result),
             Self::Request { session, request_id, reserved_bytes, received_at } => {
                 if let Ok(AccountResponse::Saved(_) | AccountResponse::SavedMany(_)) = result {
-                    session.metrics.observe_submit(received_at);
+                    let now = Instant::now();
+                    session.metrics.observe_submit(now - received_at);
+                    session.record_saved(now.into());
                 }
                 session.send_response(request_id, reserved_bytes, result.map(Response::Account));
             }
@@ -75,5 +97,43 @@ impl Destination {
                 session.push_page(request, page);
             }
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::time::Duration;
+
+    use vireo_protocol::{Cursor, Envelope, FlowId, Message, MessageKey, Signature, Submit};
+
+    use super::*;
+
+    #[test]
+    fn only_a_request_that_a_device_waits_for_hastens_its_commit() {
+        let (session, now) = (Session::new(Arc::default()), Instant::now());
+        let get_urgency = |request: &AccountRequest, request_id, delay_ms| {
+            let (session, received_at) = (session.clone(), now + Duration::from_millis(delay_ms));
+            Reply(Some(Destination::Request {
+                session,
+                request_id,
+                reserved_bytes: 0,
+                received_at,
+            }))
+            .get_urgency(request)
+        };
+        let (account, device) = ([1; 32].into(), [2; 32].into());
+        let flow = FlowId { sender: account, device, recipient: account };
+        let message = Message { flow, key: MessageKey::MIN, ciphertext: Vec::new().into() };
+        let envelope = Envelope { message, proof: Vec::new(), signature: Signature([0; 64]) };
+        let submit = AccountRequest::Submit(Submit::new(envelope, None, 1));
+        assert_eq!(get_urgency(&submit, 1, 0), Urgency::Batched);
+        session.record_saved(now.into());
+        assert_eq!(get_urgency(&submit, 2, 49), Urgency::Immediate);
+        assert_eq!(get_urgency(&submit, 3, 50), Urgency::Batched);
+        assert_eq!(get_urgency(&AccountRequest::GetAccount, 4, 50), Urgency::Immediate);
+
+        let acknowledge = AccountRequest::Acknowledge(Cursor { incarnation: 1, position: 1 });
+        assert_eq!(get_urgency(&acknowledge, 5, 0), Urgency::Lazy);
+        assert_eq!(get_urgency(&acknowledge, NOTIFICATION_REQUEST_ID, 0), Urgency::Deferred);
     }
 }

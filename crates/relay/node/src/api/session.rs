@@ -151,6 +151,21 @@ impl Session {
         self.queue.lock().has_capacity()
     }
 
+    /// Notes that a submit has been answered at `now`.
+    pub(crate) fn record_saved(&self, now: Instant) {
+        self.queue.lock().saved_at = Some(now);
+    }
+
+    /// Returns whether a submit was answered just before `now`. A device that waits for each answer
+    /// or reply before its next submit is then slowed by any delay.
+    pub(crate) fn is_in_exchange(&self, now: Instant) -> bool {
+        self.queue.lock().saved_at.is_some_and(|time| now < time + EXCHANGE_TIMEOUT)
+    }
+
+    pub(crate) fn has_notification_delay(&self) -> bool {
+        !self.queue.lock().notification_delay.is_zero()
+    }
+
     /// Accounts for a request in flight until [`Self::send_response`] releases it.
     pub(crate) fn reserve_bytes(&self, byte_count: usize) {
         self.queue.lock().reserved_bytes += byte_count;
@@ -290,6 +305,8 @@ struct SendQueue {
     notification_delay: Duration,
     /// Until then, notifications wait for another frame.
     held_until: Option<Instant>,
+    /// When a submit was last answered.
+    saved_at: Option<Instant>,
     /// Of an entry in `output`.
     trace: Option<Trace>,
     reserved_bytes: usize,
@@ -420,6 +437,8 @@ const MAX_BYTES_BEFORE_EPHEMERAL: usize = 16 * 1024;
 const MAX_OUTPUT_BYTES: usize = 3 * MAX_IN_FLIGHT_BYTES;
 /// About 200 notifications, which then share a write of their own.
 const MAX_HELD_BYTES: usize = 4096;
+/// After a longer pause, the delay of a batched commit slows a device by under a quarter.
+const EXCHANGE_TIMEOUT: Duration = Duration::from_millis(50);
 const PAGE_RETRY_DELAY: Duration = Duration::from_millis(200);
 
 #[cfg(test)]

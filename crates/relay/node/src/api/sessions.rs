@@ -4,10 +4,12 @@ use std::sync::Arc;
 
 use dashmap::DashMap;
 use prometheus_client::registry::Registry;
+use tokio::time::Instant;
 use vireo_protocol::{
     AccountId, ApiError, DeviceId, Ephemeral, ErrorCode, FlowId, MessageKey, MessageStatus,
     PushSubscription, RelayFrame, Signed, TimelineEntry, encode,
 };
+use vireo_storage::Urgency;
 
 use crate::api::ephemeral_checks::EphemeralChecks;
 use crate::api::login::Caller;
@@ -100,6 +102,22 @@ impl Sessions {
 
     pub(crate) fn has_sessions(&self, account: AccountId) -> bool {
         self.by_account.contains_key(&account)
+    }
+
+    /// Returns how soon a new entry of `account` must become durable; none if it has no session.
+    pub(crate) fn get_entry_urgency(&self, account: AccountId, now: Instant) -> Option<Urgency> {
+        let sessions = self.by_account.get(&account)?;
+        let is_in_exchange = sessions.iter().any(|(_, session)| session.is_in_exchange(now));
+        Some(if is_in_exchange { Urgency::Immediate } else { Urgency::Batched })
+    }
+
+    /// Returns whether the sending device of `flow` has a session that lets no outcome wait.
+    pub(crate) fn is_outcome_awaited(&self, flow: FlowId) -> bool {
+        let mut is_awaited = false;
+        self.visit_sessions(flow.sender, Some(flow.device), |session| {
+            is_awaited |= !session.has_notification_delay();
+        });
+        is_awaited
     }
 
     pub(crate) fn is_subscribed(&self, caller: Caller) -> bool {

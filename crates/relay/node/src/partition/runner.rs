@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 use futures_util::FutureExt;
 use vireo_core::{Context, Host, Input, Output, ParkedInputs, Partition, RuntimeStatus};
 use vireo_protocol::{
-    AccountRequest, Envelope, FederationId, InvalidSignature, PeerMessage, Route, Tag, Verified,
+    Envelope, FederationId, InvalidSignature, PeerMessage, Route, Tag, Verified,
     verify_tagged_batch,
 };
 use vireo_reliability::PendingRequests;
@@ -52,8 +52,10 @@ pub(crate) struct Batch {
     pub admin_replies: Vec<Option<AdminReply>>,
     /// Of the deliveries, whose credit returns once they are durable.
     pub permits: Vec<Permit>,
-    /// The highest urgency among `replies` and the verdicts that the batch has received.
+    /// The highest urgency among `replies`.
     pub urgency: Urgency,
+    /// Whether the batch has received a verdict that its peer has not deferred.
+    pub has_online_verdict: bool,
     /// Of the sampled inputs.
     pub traces: Vec<Trace>,
     /// When the inputs left their queue.
@@ -186,9 +188,7 @@ impl<R: Role> Runner<R> {
             let permit = match input {
                 Ok(input) => {
                     let handle = |input: &Verified<Input>| {
-                        if is_awaited_verdict(input) {
-                            batch.urgency = Urgency::Prompt;
-                        }
+                        batch.has_online_verdict |= is_online_verdict(input);
                         self.partition.handle(&mut context, input)
                     };
                     self.parked_inputs.handle_input(input, permit, handle).flatten()
@@ -226,9 +226,7 @@ impl<R: Role> Runner<R> {
                 Completion::None => {}
                 Completion::Reply(request_id, reply) => {
                     let urgency = match input {
-                        Input::Request { request: AccountRequest::Acknowledge(_), .. } => {
-                            Urgency::Lazy
-                        }
+                        Input::Request { request, .. } => reply.get_urgency(request),
                         _ => Urgency::Immediate,
                     };
                     self.replies.insert_with_id(request_id, (reply, urgency));
@@ -260,7 +258,7 @@ impl<R: Role> Runner<R> {
     }
 }
 
-fn is_awaited_verdict(input: &Input) -> bool {
+fn is_online_verdict(input: &Input) -> bool {
     matches!(input, Input::Peer { message: PeerMessage::FlowReply(reply), .. } if !reply.is_recipient_offline())
 }
 

@@ -68,26 +68,43 @@ impl ServingRole {
         let relay = &self.leader.relay;
         // The credit of a delivery returns with its commit, and a peer must not run out meanwhile.
         let max_held_bytes = get_min_window_bytes(relay.core_count) / 2;
-        let mut is_awaited = batch.urgency != Urgency::Immediate
-            && batch.permits.iter().any(|permit| permit.get_peer_bytes() > max_held_bytes);
+        let mut urgency = batch.urgency;
+        if batch.permits.iter().any(|permit| permit.get_peer_bytes() > max_held_bytes) {
+            urgency = Urgency::Immediate;
+        }
+        let now = tokio::time::Instant::now();
         // The verdict of a new entry follows it. That of a repeated delivery is not deferred.
-        let mut offline_account = None;
+        let mut last_entry = None;
         for output in &mut batch.outputs {
-            match output {
-                Output::Reply { .. } | Output::Resolved { .. } => {}
-                Output::Appended { account, .. } if !relay.sessions.has_sessions(*account) => {
-                    offline_account = Some(*account)
+            urgency = urgency.min(match output {
+                Output::Resolved { flow, .. }
+                    if urgency > Urgency::Prompt
+                        && batch.has_online_verdict
+                        && relay.sessions.is_outcome_awaited(*flow) =>
+                {
+                    Urgency::Prompt
+                }
+                Output::Reply { .. } | Output::Resolved { .. } => continue,
+                Output::Appended { account, .. } => {
+                    let urgency = relay.sessions.get_entry_urgency(*account, now);
+                    last_entry = Some((*account, urgency.is_some()));
+                    urgency.unwrap_or_default()
                 }
                 Output::Send { message: PeerMessage::FlowReply(reply), .. }
-                    if reply.verdict == Verdict::Delivered
-                        && offline_account == Some(reply.flow.recipient) =>
+                    if reply.verdict == Verdict::Delivered =>
                 {
-                    reply.mark_recipient_offline()
+                    if last_entry == Some((reply.flow.recipient, false)) {
+                        reply.mark_recipient_offline();
+                        continue;
+                    }
+                    Urgency::Batched
                 }
-                _ => is_awaited = true,
-            }
+                Output::Send { message, .. } if message.get_credit_bytes() > 0 => Urgency::Batched,
+                Output::Wake { .. } => Urgency::Batched,
+                _ => Urgency::Immediate,
+            });
         }
-        if is_awaited { Urgency::Immediate } else { batch.urgency }
+        urgency
     }
 }
 
@@ -156,14 +173,14 @@ impl Role for ServingRole {
         let urgency = self.compute_urgency(&mut batch);
         let (phases, now) = (self.leader.relay.get_phase_durations(), Instant::now());
         // No device waits for the messages of any other batch.
-        if urgency != Urgency::Immediate {
+        if urgency > Urgency::Batched {
             batch.traces.clear();
         }
         phases.end_phase(&mut batch.traces, Phase::Queue, batch.started_at.unwrap_or(now));
         phases.end_phase(&mut batch.traces, Phase::Handle, now);
         let batch = CommittedBatch {
             _reservation: self.held_outputs.reserve_memory(&batch.outputs),
-            committed_at: (urgency == Urgency::Immediate).then_some(now),
+            committed_at: (urgency <= Urgency::Batched).then_some(now),
             had_lease: self.has_lease,
             batch,
         };

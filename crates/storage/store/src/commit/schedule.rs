@@ -7,6 +7,8 @@ use std::time::{Duration, Instant};
 pub enum Urgency {
     /// At once; under concurrent load, 4 ms after the start of the previous group.
     Immediate,
+    /// Like `Immediate`, but 16 ms instead of 4 while less than 8 KiB is queued.
+    Batched,
     /// At once; under concurrent load, within 20 ms.
     Prompt,
     /// Within 50 ms.
@@ -35,7 +37,7 @@ impl Schedule {
         self.queued_bytes
     }
 
-    /// Notes that two immediate commits were pending together. A lone client that waits for each
+    /// Notes that two immediate or batched commits were pending together. A lone client that waits for each
     /// answer never causes that, and so is never delayed.
     pub fn record_overlap(&mut self) {
         self.concurrent_group_count = GROUPS_PER_OVERLAP;
@@ -48,8 +50,11 @@ impl Schedule {
             |interval| self.last_group_at.map_or(now, |time| now.max(time + interval));
         let deadline = match urgency {
             _ if self.queued_bytes >= MAX_DELAYED_BYTES => now,
-            Urgency::Immediate | Urgency::Prompt if self.concurrent_group_count == 0 => now,
-            Urgency::Immediate => after_last_group(MIN_GROUP_INTERVAL),
+            _ if urgency <= Urgency::Prompt && self.concurrent_group_count == 0 => now,
+            Urgency::Batched if self.queued_bytes < MIN_BATCHED_BYTES => {
+                after_last_group(SMALL_GROUP_INTERVAL)
+            }
+            Urgency::Immediate | Urgency::Batched => after_last_group(MIN_GROUP_INTERVAL),
             Urgency::Prompt => now + MAX_PROMPT_DELAY,
             Urgency::Lazy => now + MAX_LAZY_DELAY,
             Urgency::Deferred => after_last_group(DEFERRED_GROUP_INTERVAL),
@@ -71,6 +76,9 @@ impl Schedule {
 }
 
 const MIN_GROUP_INTERVAL: Duration = Duration::from_millis(4);
+/// A group costs the CPU time of several messages, on the relay and on its mirror.
+const SMALL_GROUP_INTERVAL: Duration = Duration::from_millis(16);
+const MIN_BATCHED_BYTES: usize = 8 << 10;
 const MAX_PROMPT_DELAY: Duration = Duration::from_millis(20);
 const MAX_LAZY_DELAY: Duration = Duration::from_millis(50);
 const DEFERRED_GROUP_INTERVAL: Duration = Duration::from_millis(250);
@@ -99,17 +107,24 @@ mod tests {
     #[test]
     fn delay_follows_urgency_concurrency_idle_time_and_size() {
         for (is_concurrent, idle_ms, byte_count, expected) in [
-            (false, 1, 100, [0, 0, 50, 249]),
-            (true, 1, 100, [3, 20, 50, 249]),
-            (true, 300, 100, [0, 20, 50, 0]),
-            (true, 1, MAX_DELAYED_BYTES, [0; 4]),
+            (false, 1, 100, [0, 0, 0, 50, 249]),
+            (true, 1, 100, [3, 15, 20, 50, 249]),
+            (true, 1, MIN_BATCHED_BYTES, [3, 3, 20, 50, 249]),
+            (true, 300, 100, [0, 0, 20, 50, 0]),
+            (true, 1, MAX_DELAYED_BYTES, [0; 5]),
         ] {
             let mut schedule = Schedule::default();
             if is_concurrent {
                 schedule.record_overlap();
             }
-            let delays = [Urgency::Immediate, Urgency::Prompt, Urgency::Lazy, Urgency::Deferred]
-                .map(|urgency| compute_delay(&mut schedule, idle_ms, urgency, byte_count));
+            let delays = [
+                Urgency::Immediate,
+                Urgency::Batched,
+                Urgency::Prompt,
+                Urgency::Lazy,
+                Urgency::Deferred,
+            ]
+            .map(|urgency| compute_delay(&mut schedule, idle_ms, urgency, byte_count));
             assert_eq!(delays, expected);
         }
     }

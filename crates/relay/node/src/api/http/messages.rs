@@ -47,7 +47,7 @@ async fn submit_message(
 ) -> Result<Json<SavedMessage>, Problem> {
     let (key, received_at) = (submit.envelope.message.key, Instant::now());
     let status = service.call_partition(caller, call::submit_message(submit)).await?;
-    service.metrics().observe_submit(received_at);
+    service.metrics().observe_submit(received_at.elapsed());
     Ok(Json(SavedMessage { key, status }))
 }
 
@@ -83,7 +83,7 @@ async fn submit_copies(
     service.rate_limits.check_copies(caller, &submit)?;
     let (first_key, received_at) = (submit.first_key, Instant::now());
     let results = service.call_partition(caller, call::submit_copies(submit)).await?;
-    service.metrics().observe_submit(received_at);
+    service.metrics().observe_submit(received_at.elapsed());
     let describe_result = |(index, result): (usize, Result<_, _>)| CopyResult {
         key: first_key.add_offset(index),
         status: result.as_ref().ok().copied(),
