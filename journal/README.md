@@ -88,7 +88,7 @@ time; [docs/](../docs/) describes the current one.
 - [Read receipts, and what a restored profile may fetch](read-receipts.md)
 - [Retries in long outages](retries-in-long-outages.md)
 - [Repairing sessions](session-repair.md)
-- [One record of an account's settings: a design, not built](settings-record.md)
+- [One record of an account's settings](settings-record.md)
 
 ## Protocol and moves
 

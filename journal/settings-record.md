@@ -1,7 +1,7 @@
-# One record of an account's settings: a design, not built
+# One record of an account's settings
 
-**Problem.** A recovery from a lost home rebuilds blocks, standby preferences and the closure from what each device remembers. That takes about 450 lines of observations, reports and
-withdrawals, and still causes six known issues.
+**Problem.** A recovery from a lost home rebuilt blocks, standby preferences and the closure from what each device remembered. That took about 450 lines of observations, reports and
+withdrawals, and still caused six known issues.
 
 | Design | What remains |
 |---|---|
@@ -9,9 +9,23 @@ withdrawals, and still causes six known issues.
 | The home stores that snapshot | Also covers HTTP clients and their closures, because the home sees every change. The same race, and nothing for homes of ae6e30d. |
 | A map from each setting to its last change, which every device can read and update by compare-and-swap | No race: the record is the truth, and any device makes the home match it. Devices without the account key need a shared key, which existing links lack. |
 
-The third removes the cause. It needs:
+The third removes the cause, and is built. It became a last-writer-wins map of which the directory and each device hold a copy. Copies merge in any order, so one rule covers
+a change during a directory outage, a restored profile, a restored directory and an old exported key. The compare-and-swap only keeps two writers from overwriting each other's merge.
 
-- A settings key that is derived from the account key, passed in each link, and sent once to the existing devices.
-- Writes that a listed device signs, checked against the directory's stored device list, with a size limit: 100,000 blocks are 3.2 MB, and any account can write.
-- A rule for changes by HTTP clients and devices of ae6e30d: a difference from the record in the same incarnation is a change, and in a later one a loss.
-- A block that works while the directory is down, so a device keeps its unrecorded changes.
+| Question | First plan | Built, and why |
+|---|---|---|
+| How does a device without the account key read it? | A shared key, passed in each link and sent once to existing devices | Each write wraps a new key for the account and each active device. No key is distributed, the link format is unchanged, and a revoked device reads no later version. |
+| Is a difference between home and record a change or a loss? | A change in the same incarnation, a loss in a later one | That undoes what an HTTP client changes at the new home before a library connects, which can take hours. Each entry instead names the last incarnation that has had it, and a claim marks the entries that it carries. |
+| 100,000 blocks are 4.3 MB, and any account can write | A size limit | The directory has the newest 1,024 changes, which fit a device's 65 KiB request. The others stay in the profiles and merge by the same rule. |
+| Are the closure and the device list in it? | Yes | No. Both are already rows of the directory that the account key signs and that only advance. In the record, a device without that key could close the account, and relays could no longer repair the list. |
+| Can a stolen device choose the standby relays? | Not considered | It could have, because a device with the account key signs what the record says. The entry is therefore the signed policy itself. |
+
+**The model** (`settings_record/tests.rs`) runs the real record through every trace of 7 steps: two devices, an HTTP client, unrecorded changes, and several claims of which any may commit.
+Five mutants fail it. Two of them were in the first draft: every claim marked its entries, although an earlier claim can be the one that commits; and a claim marked entries that the
+current home had not received yet, although the claim can end as a move.
+
+**Costs.** `set_blocked` and `set_standby_preferences` open a connection to the directory, read and write. An account that has never changed either does not contact it. A device of ae6e30d no longer
+gets reports from upgraded ones, so it repeats a block that they have lifted. Sending it reports would keep the leak to the new home, and its repetition cannot be told from an HTTP client's new block.
+
+**Code.** The old merging had 415 lines in three files, and about 110 in its callers. The record, its encryption, exchange and schedule have about 560 in the library, and the directory has 130 more. So the library is not
+smaller, but it has lost the notices, the reports, the withdrawals and the prekey probe, and what remains is a pure merge that a model can check.

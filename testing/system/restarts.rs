@@ -126,7 +126,7 @@ async fn wait_until_idle(node: &vireo_cluster::Node) {
 }
 
 /// Starts two relays that mirror each other, so that neither needs the directory to commit.
-async fn start_protected_relays() -> TestFederation {
+pub(crate) async fn start_protected_relays() -> TestFederation {
     let federation =
         TestFederation::start_with(2, |spec| spec.cluster.lease_period = Duration::from_hours(24))
             .await;

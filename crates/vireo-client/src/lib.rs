@@ -24,7 +24,6 @@
 #![cfg_attr(test, allow(clippy::disallowed_methods))]
 
 mod approvals;
-mod blocks;
 mod client;
 mod context;
 mod conversations;
@@ -56,6 +55,7 @@ mod reader;
 mod repair;
 mod reviews;
 pub mod session;
+mod settings_record;
 #[cfg(any(test, feature = "test-device"))]
 #[allow(clippy::disallowed_methods)]
 mod test_device;

@@ -40,7 +40,11 @@ async fn recover_account(federation: &TestFederation, client: &Client) {
     apply_timeout(client.recover_at(&federation.get_relay(0).url, None, &drop)).await.unwrap();
 }
 
-async fn recover_from_key(federation: &TestFederation, name: &str, export: &str) -> Client {
+pub(super) async fn recover_from_key(
+    federation: &TestFederation,
+    name: &str,
+    export: &str,
+) -> Client {
     let (path, url) = (federation.get_profile_path(name), &federation.get_relay(0).url);
     apply_timeout(Client::recover_from_key(path, export, "p", url, None, &drop)).await.unwrap()
 }

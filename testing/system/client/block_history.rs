@@ -3,15 +3,17 @@
 use axum::http::StatusCode;
 use vireo_client::session::DeviceSession;
 use vireo_client::{AccountId, Client, ExpiryReason, MessageStatus};
+use vireo_faults::{Fault, Target};
 use vireo_protocol::{
     AccountRequest, Cursor, EncryptionKey, Prekey, PrekeyUpload, ReadTimeline, SettingsQuery,
-    encode,
+    StandbyPreferences, encode,
 };
 
-use super::account_state::destroy_home;
+use super::account_state::{destroy_home, recover_from_key};
 use super::devices::link_device;
 use super::restored_sender::flush_own_notices;
 use super::send_text;
+use crate::restarts::start_protected_relays;
 use crate::support::{TestAccount, TestFederation, apply_timeout, wait_until};
 use crate::web_push::PushService;
 
@@ -28,7 +30,10 @@ struct Scenario {
 
 impl Scenario {
     async fn start() -> Self {
-        let federation = TestFederation::start(2).await;
+        Self::create_accounts(TestFederation::start(2).await).await
+    }
+
+    async fn create_accounts(federation: TestFederation) -> Self {
         let phone = federation.create_client("phone", 1).await;
         for name in ["laptop", "tablet"] {
             link_device(&federation, &phone, name, true).await;
@@ -182,36 +187,59 @@ async fn block_that_a_device_has_renewed_without_an_observation_stays() {
 }
 
 #[tokio::test]
-async fn lifted_block_is_withdrawn_once_the_last_connected_device_has_reported() {
+async fn lifted_block_stays_lifted_although_no_other_device_connects() {
     let scenario = Scenario::start().await;
     scenario.restore_lifted_block().await;
     scenario.connect_old_tablet().await;
-    for name in ["phone", "laptop"] {
-        scenario.synchronize_device(name).await;
-    }
-    assert_eq!(scenario.send_from_contact().await, BLOCKED);
-    // The tablet has never seen a block, so its report is empty.
-    for name in ["tablet", "laptop"] {
-        scenario.synchronize_device(name).await;
-    }
     assert_eq!(scenario.send_from_contact().await, MessageStatus::Delivered);
 }
 
 #[tokio::test]
-#[should_panic(expected = "the lifted block still applies")]
-async fn lifted_block_is_withdrawn_although_a_device_sends_no_observations() {
-    let scenario = Scenario::start().await;
-    scenario.restore_lifted_block().await;
-    scenario.connect_old_tablet().await;
-    for name in ["phone", "laptop"] {
-        scenario.synchronize_device(name).await;
+async fn earlier_export_recovers_the_settings_of_devices_that_never_return() {
+    let Scenario { federation, account, contact, spammer } = Scenario::start().await;
+    let phone = federation.open_client("phone").await;
+    apply_timeout(phone.set_blocked(contact.account(), true)).await.unwrap();
+    let export = phone.export_key("p").await.unwrap();
+    let preferences = StandbyPreferences { preferred_homes: Vec::new(), any_relay: false };
+    apply_timeout(phone.set_standby_preferences(&preferences)).await.unwrap();
+    let watch = link_device(&federation, &phone, "watch", false).await;
+    drop(phone);
+    for (sender, is_blocked) in [(&contact, false), (&spammer, true)] {
+        apply_timeout(watch.set_blocked(sender.account(), is_blocked)).await.unwrap();
     }
-    let status = scenario.send_from_contact().await;
-    assert_eq!(status, MessageStatus::Delivered, "the lifted block still applies");
+    drop(watch);
+    destroy_home(&federation).await;
+
+    let successor = recover_from_key(&federation, "successor", &export).await;
+    assert_eq!(send_text(&contact, account, "text").await, MessageStatus::Delivered);
+    assert_eq!(send_text(&spammer, account, "text").await, BLOCKED);
+    let policy = federation.start_device_session("successor").get_standby_policy().await;
+    assert_eq!(policy.unwrap().unwrap().to_preferences(), preferences);
+    assert_eq!(successor.get_standby_preferences().await, Ok(preferences));
 }
 
 #[tokio::test]
-#[should_panic(expected = "the timeline names the contact")]
+async fn change_during_a_directory_outage_applies_at_once_and_outlasts_the_home() {
+    // A relay's first mirror is a directory node.
+    let scenario = Scenario::create_accounts(start_protected_relays().await).await;
+    let federation = &scenario.federation;
+    assert_eq!(scenario.send_from_contact().await, MessageStatus::Delivered);
+    scenario.set_blocked("laptop", &scenario.contact, true).await;
+    let outage = federation.inject_fault(Fault::ProcessKill, &[Target::Directory]).await.unwrap();
+    scenario.set_blocked("phone", &scenario.contact, false).await;
+    assert_eq!(scenario.send_from_contact().await, MessageStatus::Delivered);
+    federation.remove_fault(outage).await.unwrap();
+    // The restarted directory first needs the evidence of both relays.
+    wait_until(async || federation.client.look_up_route(scenario.account).await.is_ok()).await;
+    destroy_home(federation).await;
+
+    scenario.recover_account("laptop").await;
+    assert_eq!(scenario.send_from_contact().await, BLOCKED);
+    scenario.synchronize_device("phone").await;
+    assert_eq!(scenario.send_from_contact().await, MessageStatus::Delivered);
+}
+
+#[tokio::test]
 async fn new_home_does_not_learn_of_a_lifted_block() {
     let scenario = Scenario::start().await;
     for is_blocked in [true, false] {

@@ -94,7 +94,8 @@ impl TagIssuer {
 }
 
 /// Multiplies `public_key` by the RFC 8032 scalar of `secret_key`, which also clears its cofactor.
-fn compute_shared_secret(secret_key: &SecretKey, public_key: &[u8; 32]) -> Option<[u8; 32]> {
+/// Returns none if `public_key` is not usable.
+pub fn compute_shared_secret(secret_key: &SecretKey, public_key: &[u8; 32]) -> Option<[u8; 32]> {
     if has_small_order(public_key) {
         return None;
     }

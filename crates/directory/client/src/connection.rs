@@ -9,9 +9,9 @@ use parking_lot::Mutex;
 use tokio::sync::{Notify, Semaphore, mpsc, oneshot};
 use tokio::time::{Instant, sleep_until};
 use tokio_util::codec::Framed;
-use vireo_protocol::ApiError;
 use vireo_protocol::directory::{NodeStatus, Request, RequestFrame, Response, ResponseFrame};
 use vireo_protocol::limits::MAX_FRAME_BYTES;
+use vireo_protocol::{ApiError, DIRECTORY_PROTOCOLS, ErrorCode, MIN_PROTOCOL_VERSION};
 use vireo_reliability::{PendingRequests, StallTimer};
 use vireo_transport::{Arrival, ClientStream, FrameCodec};
 
@@ -47,6 +47,7 @@ pub(crate) async fn run_connection(
 ) -> io::Result<()> {
     let codec = FrameCodec::<ResponseFrame, RequestFrame>::new(MAX_FRAME_BYTES);
     let monitor = stream.get_ref().0.monitor().clone();
+    let version = DIRECTORY_PROTOCOLS.get_version(stream.get_ref().1.alpn_protocol());
     let (mut sink, mut frames) = Framed::new(stream, codec).split();
     let permits = Semaphore::new(MAX_PENDING_CALL_COUNT);
     let pending = Mutex::new(PendingRequests::default());
@@ -60,6 +61,14 @@ pub(crate) async fn run_connection(
             };
             // Serving calls that have timed out would keep an overloaded node overloaded.
             if reply.is_closed() && !matches!(request, Request::GetStatus(_)) {
+                continue;
+            }
+            // A node of that release would close the connection, which looks like an outage.
+            if version == Some(MIN_PROTOCOL_VERSION)
+                && matches!(request, Request::ReadSettings(_) | Request::RecordSettings(_))
+            {
+                let detail = "the directory runs an earlier release, which stores no settings";
+                let _ = reply.send(Err(ApiError::new(ErrorCode::InvalidRequest, detail)));
                 continue;
             }
             if let Some(call_timer) = &call_timer {

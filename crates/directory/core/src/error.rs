@@ -72,6 +72,12 @@ pub enum RequestError {
     Unreported(RelayId),
     #[error("the account has recorded another device list within the last second")]
     DeviceListTooFrequent,
+    #[error("the account has recorded its settings more than once a second, beyond a burst of 32")]
+    SettingsTooFrequent,
+    #[error(
+        "the settings do not name the incarnation and the newest device list of a registered account"
+    )]
+    OutdatedSettings,
     #[error(
         "the directory was restored, and {0} may have newer copies of this relay's accounts. This \
          relay gets no lease until that one has started with a current release, is taken over, or \
@@ -99,7 +105,10 @@ impl From<RequestError> for ApiError {
         let code = match error {
             RequestError::NotAdmitted(_) | RequestError::Closing(_) => ErrorCode::NotAdmitted,
             RequestError::Decommissioned(_) => ErrorCode::Unauthorized,
-            RequestError::DeviceListTooFrequent => ErrorCode::RateLimited,
+            RequestError::DeviceListTooFrequent | RequestError::SettingsTooFrequent => {
+                ErrorCode::RateLimited
+            }
+            RequestError::OutdatedSettings => ErrorCode::StaleIncarnation,
             RequestError::UnknownRelay(_) => ErrorCode::NotFound,
             RequestError::InvalidSegment(_)
             | RequestError::RelayRunning(_)

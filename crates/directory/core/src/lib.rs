@@ -31,6 +31,7 @@ mod repair;
 #[cfg(test)]
 mod repair_tests;
 mod rows;
+mod settings;
 mod snapshots;
 #[cfg(test)]
 mod takeover_tests;
@@ -55,6 +56,7 @@ pub use register_operations::{PreparedOperation, prepare_operations};
 pub use repair::{
     RELAY_CONTACT_TIMEOUT, check_request, read_repair, read_requested_report, read_skipped_relays,
 };
+pub use settings::read_settings;
 pub use snapshots::{is_segment_current, read_snapshot_sequence, read_snapshots};
 pub use voter_clocks::VoterClocks;
 pub use witnesses::{HistoryCheck, read_confirmed_term};

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 use vireo_protocol::directory::{
-    Admission, AuditEntry, Change, RelayRecord, RepairStage, ReportId,
+    Admission, AuditEntry, Change, RelayRecord, RepairStage, ReportId, SealedSettings,
 };
 use vireo_protocol::mirror::MirrorRegister;
 use vireo_protocol::takeover::{Deposit, ExportOffer, Takeover, TakeoverId};
@@ -20,6 +20,8 @@ pub(crate) const CLOSURES: Key<Signed<AccountClosure>> = Key::new(prefixes::CLOS
 /// Each with the time at which it was stored.
 pub(crate) const DEVICE_LISTS: Key<(Signed<DeviceList>, Timestamp)> =
     Key::new(prefixes::DEVICE_LISTS);
+/// Each with the time at which the token bucket of its writes is full again.
+pub(crate) const SETTINGS: Key<(Signed<SealedSettings>, Timestamp)> = Key::new(prefixes::SETTINGS);
 pub(crate) const RELAYS: Key<RelayRow> = Key::new(prefixes::RELAYS);
 pub(crate) const CLOSING_RELAYS: Key<u32> = Key::new(prefixes::CLOSING_RELAYS);
 pub(crate) const RELAY_COUNT: Key<usize> = Key::new(prefixes::RELAY_COUNT);

@@ -7,7 +7,7 @@ use parking_lot::Mutex;
 use tokio::sync::Semaphore;
 use vireo_directory_core::{
     Caller, PreparedOperation, RequestError, Transaction, prepare_operations, queries,
-    read_closure, read_device_list,
+    read_closure, read_device_list, read_settings,
 };
 use vireo_protocol::directory::*;
 use vireo_protocol::mirror::MirrorRegister;
@@ -136,6 +136,8 @@ impl Service {
             ReadClosure => read_closure,
             RecordDeviceList => record_device_list,
             ReadDeviceList => read_device_list,
+            RecordSettings => record_settings,
+            ReadSettings => read_settings,
             ReadRelay => read_relay,
             JoinFleet => join_fleet,
             ReadFleet => read_fleet,
@@ -291,6 +293,27 @@ impl Service {
     ) -> Result<Option<Signed<DeviceList>>, ApiError> {
         let mut reader = self.open_reader(Consistency::Linearizable).await?;
         read_device_list(&mut reader, account).map_err(convert_request_error)
+    }
+
+    async fn record_settings(
+        &self,
+        _: Caller,
+        RecordSettings(settings): RecordSettings,
+    ) -> Result<bool, ApiError> {
+        let settings = settings.authenticate(self.key.to_id())?;
+        self.run_on_leader(Urgency::Immediate, move |transaction| {
+            transaction.record_settings(settings)
+        })
+        .await
+    }
+
+    async fn read_settings(
+        &self,
+        _: Caller,
+        ReadSettings(account): ReadSettings,
+    ) -> Result<Option<Box<Signed<SealedSettings>>>, ApiError> {
+        let mut reader = self.open_reader(Consistency::Linearizable).await?;
+        Ok(read_settings(&mut reader, account).map_err(convert_request_error)?.map(Box::new))
     }
 
     async fn read_relay(

@@ -176,6 +176,8 @@ pub mod directory {
         DEVICE_LISTS = Records, *b"y";
         /// By account id.
         CLOSURES = Records, *b"z";
+        /// By account id.
+        SETTINGS = Records, *b"Z";
     }
 }
 

@@ -3,7 +3,6 @@
 use rusqlite::Connection;
 use vireo_protocol::{Message, Prekey, Timestamp, decode};
 
-use crate::blocks::reports::record_linked_device;
 use crate::crypto::inheritance::InheritedState;
 use crate::crypto::opener::{OpenError, Opener};
 use crate::crypto::sealer::{Sealer, Sender};
@@ -35,7 +34,6 @@ pub(crate) fn seal_inherited_state(
 ) -> Result<RowId> {
     let device = code.device.id;
     add_copy_target(database, sender.account, device)?;
-    record_linked_device(database, device)?;
     let mut sealer = Sealer::new(database, sender)?;
     // A repeated approval goes on in the first one's session, because the prekey is used once.
     for missing in sealer.select_sessions(sender.account, &[code.device])? {

@@ -81,6 +81,8 @@ impl Client {
                     break record.has_account_key;
                 }
             };
+            // The new device cannot decrypt the record that the directory has.
+            self.context.record_settings().await?;
             let detail = match (has_account_key, share_account_key) {
                 (Some(false), true) => {
                     "did not share the account key; to share it, revoke the device and link a new profile"

@@ -106,7 +106,9 @@ impl Client {
         if context.session.state().borrow().login.is_some() {
             let finish_work = async {
                 tokio::join!(
-                    context.maintain_account_once(),
+                    async {
+                        (context.maintain_account_once().await, context.flush_settings().await)
+                    },
                     self.finish_messages(),
                     context.session.flush_acknowledgement(),
                     context.overdue_route_check.lock()

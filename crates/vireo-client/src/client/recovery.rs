@@ -1,6 +1,5 @@
 //! Recovering the account without the cooperation of its home.
 
-use std::collections::BTreeSet;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
@@ -11,7 +10,8 @@ use vireo_protocol::{
 };
 
 use super::key_export::prepare_import;
-use crate::blocks::history::BlockHistory;
+use crate::context::record_exchange::RecordExchange;
+use crate::context::settings_fetch::read_home_time;
 use crate::device_list::compute_first_version;
 use crate::discovery::{
     discover_destination, report_retries, start_account_key_session, verify_account,
@@ -19,7 +19,7 @@ use crate::discovery::{
 use crate::former_homes::Trigger;
 use crate::maintenance::devices::apply_revocation;
 use crate::maintenance::standby::fetch_standby_policy;
-use crate::peer::Peer;
+use crate::payload::notice::HomeTime;
 use crate::profile::Profile;
 use crate::profile::device_lists::{
     load_device_list, load_own_device_list, load_revocations, remove_reinstated_devices,
@@ -32,14 +32,15 @@ use crate::profile::history::load_cursor;
 use crate::profile::properties::{Location, Property};
 use crate::profile::settings::{StoredSettings, UsedIncarnation};
 use crate::session::{CONNECTION_ROUND_TRIP_COUNT, DeviceConfig, DeviceSession, Federation};
+use crate::settings_record::SettingsRecord;
 use crate::{Client, ClientOptions, Error, ProgressCallback, Result};
 
 impl Client {
     /// Claims the account for the relay at `relay_url` without the cooperation of its home.
     ///
     /// It keeps the devices and settings that the old home has or, if that does not answer within
-    /// 5 s, those that this profile last knew, without the devices whose removal the directory has
-    /// recorded. Check them with [`Client::list_devices`].
+    /// 5 s, those that this profile last knew, with the changes of blocks and standby preferences and the
+    /// removals of devices that the directory has recorded. Check them with [`Client::list_devices`].
     ///
     /// If the old home is down, the new one waits for it or for its takeover, and then *moves* the
     /// account, which loses nothing and keeps the incarnation. If neither happens before the
@@ -167,7 +168,23 @@ impl Claim<'_> {
         });
         store.await?;
         let account = current.account;
-        let (mut settings, has_home_answered) = self.collect_settings(current).await?;
+        let exchange = RecordExchange {
+            directory: self.federation.connect_to_directory(self.federation.info()),
+            profile: self.profile,
+            federation: self.federation.id(),
+            account,
+            key: self.account_key,
+        };
+        let record = self.repeat_exchange(|| exchange.fetch_record(), on_progress).await?;
+        let has_record = record.is_some();
+        let has_home_answered = self.collect_settings(current, record).await?;
+        let devices = match self.sole_device {
+            Some(device) => vec![device],
+            None => self.collect_devices(account, on_progress).await?,
+        };
+        let route = current.recover_at(destination);
+        let exchange = has_record.then_some(&exchange);
+        let mut settings = self.prepare_settings(exchange, route.incarnation, on_progress).await?;
         if !has_home_answered {
             let attempt = || self.federation.is_account_closed(account);
             settings.closed |= self
@@ -176,11 +193,6 @@ impl Claim<'_> {
                 .retry_request(attempt, report_retries(on_progress))
                 .await?;
         }
-        let devices = match self.sole_device {
-            Some(device) => vec![device],
-            None => self.collect_devices(account, on_progress).await?,
-        };
-        let route = current.recover_at(destination);
         let devices =
             DeviceList { account, version: compute_first_version(route.incarnation), devices };
         let settings = InitialSettings { account, incarnation: route.incarnation, settings };
@@ -272,9 +284,28 @@ impl Claim<'_> {
         }
     }
 
-    /// Updates the profile's device list, settings and policy if the old home answers in time,
-    /// and returns the settings and whether it has answered.
-    async fn collect_settings(&self, route: CommittedRoute) -> Result<(AccountSettings, bool)> {
+    /// Returns `None` if the directory refuses the record, as one of an earlier release does.
+    async fn repeat_exchange<Attempt: Future<Output = Result<SettingsRecord>>>(
+        &self,
+        attempt: impl FnMut() -> Attempt,
+        on_progress: ProgressCallback<'_>,
+    ) -> Result<Option<SettingsRecord>> {
+        match self.federation.options().retry_request(attempt, report_retries(on_progress)).await {
+            Err(Error::Refused(error)) => {
+                tracing::warn!(%error, "the directory refused the settings record");
+                Ok(None)
+            }
+            result => result.map(Some),
+        }
+    }
+
+    /// Updates the profile's device list, settings and policy if the old home answers in time, and returns
+    /// whether it has. Adds the blocks that the current `record` lacks to the profile's copy of it.
+    async fn collect_settings(
+        &self,
+        route: CommittedRoute,
+        record: Option<SettingsRecord>,
+    ) -> Result<bool> {
         let session =
             start_account_key_session(self.federation, self.account_key, route.home, route.rank());
         let stored = self.profile.read(StoredSettings::load_or_default).await?;
@@ -284,43 +315,68 @@ impl Claim<'_> {
             let devices =
                 verify_account(self.federation, route.account, &*session.wait_for_login().await?)?;
             self.profile.write(move |database| store_device_list(database, &devices)).await?;
+            let timestamp = read_home_time(&session).await?.timestamp;
             let policy =
-                fetch_standby_policy(&session, self.federation, self.profile, route.account, true);
-            let own = Peer { account: route.account, device: self.device_key.to_id() };
-            let settings = stored.fetch_and_record(&session, self.profile, own);
-            Ok(tokio::try_join!(settings, policy)?.0)
+                fetch_standby_policy(&session, self.federation, self.profile, route.account);
+            Ok((tokio::try_join!(stored.fetch_current(&session), policy)?.0, timestamp))
         });
-        let result = fetch.await;
-        let has_answered = matches!(result, Ok(Ok(_)));
-        let used = self.profile.read(UsedIncarnation::load).await?;
-        // This device repeats the blocks that the old home lacks at the new one, unless they were lifted.
-        let mut repeated = BTreeSet::new();
-        let mut merged = match result {
-            Ok(Ok(fetched)) => {
-                let merged = stored.merge_into(fetched.clone(), self.device_key.to_id(), used);
-                repeated = &merged.settings.blocked_senders - &fetched.settings.blocked_senders;
-                merged
-            }
+        let fetched = match fetch.await {
+            Ok(Ok(fetched)) => Some(fetched),
             Ok(Err(error @ Error::Profile(_))) => return Err(error),
             _ => {
                 tracing::warn!(
                     home = %route.home,
-                    "the old home did not answer; using this profile's device list and settings, which may miss a revocation or a block"
+                    "the old home did not answer; using the device list and settings of this profile and of the directory"
                 );
-                stored.clone()
+                None
             }
         };
-        let mut settings = merged.prepare_recovery();
-        settings.blocked_senders.retain(|sender| !repeated.contains(sender));
-        let (incarnation, blocks) = (route.incarnation + 1, settings.blocked_senders.clone());
+        let device = self.device_key.to_id();
         let store = self.profile.write(move |database| {
-            BlockHistory::update_stored(database, |history| {
-                history.add_claimed_blocks(incarnation, blocks)
-            })?;
-            merged.replace_if_unchanged(database, &stored)
+            if let Some(mut record) = record {
+                match &fetched {
+                    Some((fetched, timestamp)) => {
+                        let time =
+                            HomeTime { incarnation: fetched.incarnation, timestamp: *timestamp };
+                        record.add_undated_blocks(&stored.own_blocks, stored.incarnation);
+                        record.observe_blocks(&fetched.settings.blocked_senders, time);
+                    }
+                    None => record
+                        .add_undated_blocks(&stored.settings.blocked_senders, route.incarnation),
+                }
+                SettingsRecord::update_stored(database, |local| local.merge(record))?;
+            }
+            let Some((fetched, _)) = fetched else { return Ok(false) };
+            let merged = stored.merge_into(fetched, device, UsedIncarnation::load(database)?);
+            merged.replace_if_unchanged(database, &stored).map(|()| true)
         });
-        store.await?;
-        Ok((settings, has_answered))
+        store.await
+    }
+
+    /// Returns the settings with which `incarnation` starts. Without an `exchange`, its blocks are those that this
+    /// device last saw at a home.
+    async fn prepare_settings(
+        &self,
+        exchange: Option<&RecordExchange<'_>>,
+        incarnation: u64,
+        on_progress: ProgressCallback<'_>,
+    ) -> Result<AccountSettings> {
+        let mut record = None;
+        if let Some(exchange) = exchange {
+            let attempt =
+                || exchange.update_record(|record| record.mark_claimed_blocks(incarnation));
+            record = match self.repeat_exchange(attempt, on_progress).await? {
+                None => self.profile.read(SettingsRecord::load).await?,
+                marked => marked,
+            };
+        }
+        let prepare = self.profile.write(move |database| {
+            let mut stored = StoredSettings::load_or_default(database)?;
+            record.inspect(|record| stored.set_blocked_senders(record.list_blocked_senders()));
+            let settings = stored.prepare_recovery();
+            stored.store(database).map(|()| settings)
+        });
+        prepare.await
     }
 
     /// Returns the newer of the profile's list and the directory's, in which each device that is known

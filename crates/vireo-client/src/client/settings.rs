@@ -3,17 +3,19 @@
 use rusqlite::Connection;
 use vireo_protocol::{AccountId, AccountRequest, PushSubscription};
 
-use crate::blocks::history::record_block_change;
 use crate::maintenance::recorded_devices::RECORD_TIMEOUT;
-use crate::payload::notice::BlockObservation;
+use crate::maintenance::recorded_settings::MAX_CALL_RETRY_DELAY;
 use crate::profile::settings::StoredSettings;
+use crate::settings_record::SettingsRecord;
 use crate::{Client, Result};
 
 impl Client {
     /// Blocks or unblocks `sender`. Its messages expire with the reason `sender_blocked`.
+    ///
+    /// The call also makes one attempt to record the change at the directory, where a recovery finds it. After a
+    /// failure, the client repeats that in the background.
     pub async fn set_blocked(&self, sender: AccountId, blocked: bool) -> Result<()> {
         let request = AccountRequest::SetBlocked { sender, blocked };
-        let account = self.account();
         let change = move |database: &Connection, stored: &mut StoredSettings, time| {
             for senders in [&mut stored.settings.blocked_senders, &mut stored.own_blocks] {
                 if blocked {
@@ -22,12 +24,15 @@ impl Client {
                     senders.remove(&sender)
                 };
             }
-            let observation = BlockObservation { time, is_blocked: blocked };
-            record_block_change(database, account, sender, observation)
+            SettingsRecord::update_stored(database, |record| {
+                record.set_block(sender, blocked, time)
+            })
+            .map(drop)
         };
-        self.context.change_settings(request, change).await?;
-        self.context.outbox_wakeup.notify_one();
-        Ok(())
+        let time = self.context.change_settings(request, change).await?;
+        // An earlier change in the directory's copy can have a later time, from the clock of a former home.
+        let confirm = |record: &mut SettingsRecord| record.confirm_block(sender, blocked, time);
+        self.context.exchange_record(MAX_CALL_RETRY_DELAY, confirm).await.map(drop)
     }
 
     /// Sets or removes the Web Push endpoint that wakes this device while it is offline.
@@ -41,7 +46,7 @@ impl Client {
             stored.set_subscription(device, subscription);
             Ok(())
         };
-        self.context.change_settings(request, change).await
+        self.context.change_settings(request, change).await.map(drop)
     }
 
     /// Closes the account permanently, which needs the account key. Messages to it expire with the

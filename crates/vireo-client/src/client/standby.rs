@@ -3,6 +3,7 @@
 use vireo_protocol::{RelayId, StandbyPreferences};
 
 use crate::discovery::discover_destination;
+use crate::maintenance::recorded_settings::MAX_CALL_RETRY_DELAY;
 use crate::{Client, Result};
 
 impl Client {
@@ -10,7 +11,7 @@ impl Client {
     pub async fn get_standby_preferences(&self) -> Result<StandbyPreferences> {
         let context = &self.context;
         context.fetch_standby_policy().await?;
-        context.load_standby_preferences().await
+        Ok(context.choose_standby_preferences().await?.0)
     }
 
     /// Replaces the preferences for all devices; needs the account key. This raises the route
@@ -20,7 +21,8 @@ impl Client {
         // A maintenance pass that repeats an earlier choice must not overtake this one.
         let _guard = context.is_maintained.lock().await;
         let route = *context.fetch_account().await?.route;
-        context.change_standby_preferences(route, preferences).await
+        context.change_standby_preferences(route, preferences).await?;
+        context.exchange_record(MAX_CALL_RETRY_DELAY, |_| ()).await.map(drop)
     }
 
     /// Returns the id of the federation's relay at `relay_url`.

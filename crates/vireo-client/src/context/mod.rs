@@ -2,6 +2,7 @@
 
 mod account;
 pub(crate) mod outcomes;
+pub(crate) mod record_exchange;
 pub(crate) mod settings_fetch;
 
 use std::collections::HashMap;

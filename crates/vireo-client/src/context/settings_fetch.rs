@@ -3,30 +3,12 @@
 use vireo_protocol::SettingsQuery;
 use vireo_protocol::limits::{MAX_BLOCKED_SENDERS, MAX_PAGE_BLOCKED_SENDERS};
 
-use crate::blocks::history::record_fetched_blocks;
 use crate::payload::notice::HomeTime;
-use crate::peer::Peer;
-use crate::profile::Profile;
 use crate::profile::settings::StoredSettings;
 use crate::session::DeviceSession;
 use crate::{Error, Result};
 
 impl StoredSettings {
-    /// Like [`Self::fetch_current`], and updates the block history of `profile`.
-    pub async fn fetch_and_record(
-        &self,
-        session: &DeviceSession,
-        profile: &Profile,
-        own: Peer,
-    ) -> Result<Self> {
-        let timestamp = read_home_time(session).await?.timestamp;
-        let (stored, fetched) = (self.clone(), self.fetch_current(session).await?);
-        let record = profile.write(move |database| {
-            record_fetched_blocks(database, own, &stored, &fetched, timestamp).map(|()| fetched)
-        });
-        record.await
-    }
-
     /// Gets the home's settings, of which it sends only the pages that differ from this copy.
     pub async fn fetch_current(&self, session: &DeviceSession) -> Result<Self> {
         let mut current = Self::default();

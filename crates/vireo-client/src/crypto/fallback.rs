@@ -81,11 +81,6 @@ pub(super) fn load_stored_key(
     }))
 }
 
-/// Returns whether `peer` is known to have published a fallback key at any time.
-pub(crate) fn has_stored_key(database: &Connection, peer: Peer) -> Result<bool> {
-    Ok(load_stored_key(database, peer, Timestamp(0))?.is_some())
-}
-
 /// Stores the `key` that was current at `time`, in place of any other.
 pub(super) fn replace_stored_key(
     database: &Connection,

@@ -11,5 +11,6 @@ pub(crate) mod prekey_retention;
 pub(crate) mod prekeys;
 pub(crate) mod ratchets;
 pub(crate) mod sealer;
+pub(crate) mod settings;
 #[cfg(test)]
 mod tests;

@@ -1,11 +1,11 @@
 //! Keeps prekeys, revocations, settings, the standby policy and the stored location current.
 
 mod approvals;
-mod blocks;
 pub(crate) mod devices;
 mod expiry;
 mod home_changes;
 pub(crate) mod recorded_devices;
+pub(crate) mod recorded_settings;
 mod route_check;
 mod settings;
 pub(crate) mod standby;
@@ -71,13 +71,12 @@ impl Context {
         let info = self.fetch_account().await?;
         self.store_location().await?;
         self.report_home_change(*info.route).await?;
-        let (history, keys, settings, policy) = tokio::join!(
+        let (history, keys, settings) = tokio::join!(
             self.hide_history(info.route.incarnation),
             self.maintain_keys(&info),
-            self.synchronize_settings(),
-            self.maintain_standby_policy(*info.route)
+            self.maintain_settings(*info.route)
         );
-        settings.and(keys).and(policy).and(history)?;
+        settings.and(keys).and(history)?;
         *is_maintained = true;
         Ok(())
     }

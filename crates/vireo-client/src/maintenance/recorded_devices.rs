@@ -12,7 +12,6 @@ use crate::context::Context;
 use crate::device_list::compute_incarnation;
 use crate::profile::device_lists::{load_own_device_list, store_device_list};
 use crate::profile::properties::Property;
-use crate::session::create_directory_client;
 use crate::{Error, Result};
 
 /// The last list that this device has given to the directory.
@@ -74,8 +73,7 @@ impl Context {
         retry_duration: Duration,
     ) -> Result<R::Output> {
         let (federation, deadline) = (&self.federation, Instant::now() + retry_duration);
-        let directory =
-            create_directory_client(&self.get_location().federation, federation.options());
+        let directory = federation.connect_to_directory(&self.get_location().federation);
         let attempt = || federation.call_directory(directory.execute_request(request.clone()));
         let result = federation.options().retry_request(attempt, |_| Instant::now() < deadline);
         result.await.map_err(|error| {

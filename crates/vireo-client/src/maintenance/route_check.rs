@@ -12,7 +12,6 @@ use vireo_protocol::{ApiError, Timestamp};
 use crate::Result;
 use crate::context::Context;
 use crate::profile::properties::{Location, Property};
-use crate::session::create_directory_client;
 
 /// The times of the last checks, which all processes of a profile share.
 #[derive(Serialize, Deserialize)]
@@ -67,7 +66,7 @@ impl Context {
         let Some((urgency, mut addresses)) = start.await? else { return Ok(()) };
         let _guard = (urgency == Urgency::Overdue).then_some(guard);
         // The federation's client would keep its connections to all directory nodes open.
-        let directory = create_directory_client(self.federation.info(), self.federation.options());
+        let directory = self.federation.connect_to_directory(self.federation.info());
         directory.add_addresses(&addresses.0);
         let result = self.adopt_newer_route(&directory).await;
         if result.is_ok() {

@@ -1,37 +1,63 @@
-//! Changes the home's settings, and reconciles them with the profile's copy after a recovery.
-
-use std::collections::BTreeSet;
+//! Changes the home's settings, and gives it those that a recovery has lost.
 
 use rusqlite::Connection;
-use vireo_protocol::{AccountId, AccountRequest, AccountSettings, DeviceId, RouteRank};
+use vireo_protocol::{AccountRequest, AccountSettings, DeviceId, Route, RouteRank};
 
-use crate::blocks::history::BlockHistory;
-use crate::blocks::reports::BlockReports;
+use super::recorded_settings::MAX_RETRY_DELAY;
 use crate::context::Context;
 use crate::context::settings_fetch::read_home_time;
 use crate::discovery::start_account_key_session;
 use crate::payload::notice::HomeTime;
-use crate::peer::Peer;
 use crate::profile::properties::Property;
 use crate::profile::settings::{StoredSettings, UsedIncarnation};
+use crate::settings_record::SettingsRecord;
 use crate::{Error, Result};
 
 impl Context {
-    /// Copies the home's settings to the profile. After a recovery, it first repeats this device's
-    /// own, which the recovering device may not have known, and withdraws the blocks that were lifted.
-    pub async fn synchronize_settings(&self) -> Result<()> {
-        let device = self.device_key.to_id();
-        let stored = self.profile.read(StoredSettings::load_or_default).await?;
-        let own = Peer { account: self.account, device };
-        let fetched = stored.fetch_and_record(&self.session, &self.profile, own).await?;
-        if fetched.incarnation > 1 {
-            self.outbox_wakeup.notify_one();
+    pub(super) async fn maintain_settings(&self, route: Route) -> Result<()> {
+        // After a recovery, this fetches the record, whose preferences the first policy must have.
+        let settings = self.synchronize_settings().await;
+        let policy = self.maintain_standby_policy(route).await;
+        settings.and(policy).and(self.record_settings().await)
+    }
+
+    /// Does what a recovery into `incarnation` would otherwise leave to the next maintenance pass.
+    pub async fn reconcile_recovered_settings(&self, incarnation: u64) -> Result<()> {
+        if incarnation > 1
+            && self.profile.read(StoredSettings::load_or_default).await?.incarnation < incarnation
+        {
+            let _guard = self.is_maintained.lock().await;
+            self.synchronize_settings().await?;
+            self.record_settings().await?;
         }
+        Ok(())
+    }
+
+    /// Copies the home's settings to the profile, and its changed blocks to the profile's record. After a
+    /// recovery, it first repeats the changes that the home lacks.
+    async fn synchronize_settings(&self) -> Result<()> {
+        let mut stored = self.profile.read(StoredSettings::load_or_default).await?;
+        let mut fetched = stored.fetch_current(&self.session).await?;
+        let mut record = None;
+        if self.is_record_needed(&stored, &fetched).await? {
+            record = self.exchange_record(MAX_RETRY_DELAY, |_| ()).await?;
+        }
+        let timestamp = read_home_time(&self.session).await?.timestamp;
+        if record.is_some() {
+            // The exchange has changed `own_blocks`, and the home must be read after the record.
+            stored = self.profile.read(StoredSettings::load_or_default).await?;
+            fetched = fetched.fetch_current(&self.session).await?;
+        }
+        let (device, time) =
+            (self.device_key.to_id(), HomeTime { incarnation: fetched.incarnation, timestamp });
         let used = self.profile.read(UsedIncarnation::load).await?;
         let mut merged = stored.merge_into(fetched.clone(), device, used);
-        let obsolete = self.find_obsolete_blocks(&fetched, &merged).await?;
-        for senders in [&mut merged.settings.blocked_senders, &mut merged.own_blocks] {
-            senders.retain(|sender| !obsolete.contains(sender));
+        if let Some(record) = &mut record {
+            record.add_undated_blocks(&stored.own_blocks, stored.incarnation);
+            record.observe_blocks(&fetched.settings.blocked_senders, time);
+            merged.set_blocked_senders(record.list_blocked_senders());
+            // The home has these once the requests below have succeeded.
+            record.observe_blocks(&merged.settings.blocked_senders, time);
         }
         for request in list_changes(&fetched.settings, &merged.settings, device) {
             match self.send_change(request).await {
@@ -43,10 +69,19 @@ impl Context {
             }
         }
         let is_closed = merged.settings.closed;
-        if merged != stored || !obsolete.is_empty() {
+        if merged != stored || record.is_some() {
             let store = self.profile.write(move |database| {
-                BlockHistory::update_stored(database, |history| {
-                    history.remove_restored_blocks(&obsolete)
+                SettingsRecord::update_stored(database, |local| match record {
+                    Some(record) => local.merge(record),
+                    // Without the directory, only a difference between two reads of one home is surely a change.
+                    None if stored.incarnation == time.incarnation => {
+                        let blocked = &fetched.settings.blocked_senders;
+                        for &sender in stored.settings.blocked_senders.symmetric_difference(blocked)
+                        {
+                            local.confirm_block(sender, blocked.contains(&sender), time);
+                        }
+                    }
+                    None => {}
                 })?;
                 merged.replace_if_unchanged(database, &stored)
             });
@@ -58,46 +93,17 @@ impl Context {
         Ok(())
     }
 
-    /// Does what a recovery into `incarnation` would otherwise leave to the next maintenance pass.
-    pub async fn reconcile_recovered_settings(&self, incarnation: u64) -> Result<()> {
-        let is_due = move |database: &_| {
-            Ok(StoredSettings::load_or_default(database)?.incarnation < incarnation
-                || !(BlockHistory::load_obsolete_blocks(database, incarnation)?.is_empty()
-                    || BlockReports::load_for_incarnation(database, incarnation)?
-                        .is_report_awaited()))
-        };
-        if incarnation > 1 && self.profile.read(is_due).await? {
-            let _guard = self.is_maintained.lock().await;
-            self.synchronize_settings().await?;
-        }
-        Ok(())
-    }
-
-    /// Returns the lifted blocks that this device may withdraw, or would restore with `merged`.
-    async fn find_obsolete_blocks(
+    /// Returns whether the directory's record may differ from the home's `fetched` settings.
+    async fn is_record_needed(
         &self,
+        stored: &StoredSettings,
         fetched: &StoredSettings,
-        merged: &StoredSettings,
-    ) -> Result<BTreeSet<AccountId>> {
-        let incarnation = fetched.incarnation;
-        let repeated = &merged.settings.blocked_senders - &fetched.settings.blocked_senders;
-        let load = move |database: &_| BlockHistory::load_obsolete_blocks(database, incarnation);
-        if repeated.is_empty() && self.profile.read(load).await?.is_empty() {
-            return Ok(BTreeSet::new());
-        }
-        // An unread entry may lift a block, or renew a lifted one.
-        self.fetch_block_observations().await?;
-        let store = self.profile.write(move |database| {
-            BlockHistory::update_stored(database, |history| {
-                history.add_restored_blocks(incarnation, repeated)
-            })?;
-            load(database)
-        });
-        let (obsolete, current) = (store.await?, &fetched.settings.blocked_senders);
-        if obsolete.is_disjoint(current) || self.has_all_block_reports(incarnation).await? {
-            return Ok(obsolete);
-        }
-        Ok(&obsolete - current)
+    ) -> Result<bool> {
+        let record = self.profile.read(SettingsRecord::load).await?.unwrap_or_default();
+        Ok(fetched.incarnation > stored.incarnation.max(1)
+            || !stored.own_blocks.is_empty()
+            || record.list_blocked_senders() != fetched.settings.blocked_senders
+            || self.has_unrecorded_settings().await?)
     }
 
     /// Makes one attempt, in case the directory has lost the closure. Each login repeats it.
@@ -109,11 +115,12 @@ impl Context {
         }
     }
 
+    /// Sends `request`, and stores `change`. Returns the time of the change.
     pub async fn change_settings(
         &self,
         request: AccountRequest,
         change: impl FnOnce(&Connection, &mut StoredSettings, HomeTime) -> Result<()> + Send + 'static,
-    ) -> Result<()> {
+    ) -> Result<HomeTime> {
         // A maintenance pass that repeats an earlier setting must not overtake this one.
         let _guard = self.is_maintained.lock().await;
         let mut time = read_home_time(&self.session).await?;
@@ -126,7 +133,7 @@ impl Context {
             change(database, &mut stored, time)?;
             stored.store(database)
         });
-        store.await
+        store.await.map(|()| time)
     }
 
     async fn send_change(&self, request: AccountRequest) -> Result<()> {

@@ -3,12 +3,14 @@
 use std::time::Duration;
 
 use tokio::time::timeout;
-use vireo_protocol::{AccountId, AccountRequest, Route, StandbyPolicy, StandbyPreferences};
+use vireo_protocol::{AccountId, AccountRequest, Route, Signed, StandbyPolicy, StandbyPreferences};
 
+use super::recorded_settings::MAX_CALL_RETRY_DELAY;
 use crate::context::Context;
 use crate::profile::Profile;
 use crate::profile::properties::Property;
 use crate::session::{DeviceSession, Federation};
+use crate::settings_record::SettingsRecord;
 use crate::{Error, Result};
 
 impl Context {
@@ -19,14 +21,11 @@ impl Context {
             return Ok(());
         }
         let fetched = self.fetch_standby_policy().await?;
-        let preferences = self.load_standby_preferences().await?;
+        let (preferences, is_reverted) = self.choose_standby_preferences().await?;
         let result = match fetched {
             Some(policy) if policy.applies_to(&route) => {
-                let stored = self.profile.read(StandbyPolicy::load).await?;
                 // The pass after a move or recovery signs these preferences anyway.
-                if stored.is_some_and(|stored| is_reverted_by_recovery(&stored, &policy))
-                    && let Ok(_guard) = self.route_change.try_write()
-                {
+                if is_reverted && let Ok(_guard) = self.route_change.try_write() {
                     let change = self.change_standby_preferences(route, &preferences);
                     timeout(RENEWAL_TIMEOUT, change).await.unwrap_or(Ok(()))
                 } else {
@@ -37,7 +36,7 @@ impl Context {
             Some(policy) if policy.applies_to(&route.move_to(route.home)) => {
                 timeout(RENEWAL_TIMEOUT, self.renew_route(route)).await.unwrap_or(Ok(()))
             }
-            _ => self.store_standby_policy(route, &preferences).await,
+            _ => self.store_standby_policy(route, &preferences, false).await,
         };
         // The route has changed again, or another device has signed first.
         if let Err(Error::Refused(error)) = &result {
@@ -49,8 +48,7 @@ impl Context {
 
     pub async fn fetch_standby_policy(&self) -> Result<Option<StandbyPolicy>> {
         let Self { session, federation, profile, account, .. } = self;
-        fetch_standby_policy(session, federation, profile, *account, self.account_key.is_some())
-            .await
+        fetch_standby_policy(session, federation, profile, *account).await
     }
 
     pub async fn change_standby_preferences(
@@ -58,25 +56,35 @@ impl Context {
         route: Route,
         preferences: &StandbyPreferences,
     ) -> Result<()> {
-        self.store_standby_policy(route.move_to(route.home), preferences).await?;
+        self.store_standby_policy(route.move_to(route.home), preferences, true).await?;
         self.renew_route(route).await
     }
 
-    pub async fn load_standby_preferences(&self) -> Result<StandbyPreferences> {
-        let policy = self.profile.read(StandbyPolicy::load).await?;
-        Ok(policy.map(|policy| policy.to_preferences()).unwrap_or_default())
+    /// Returns the last choice, and whether a recovery has replaced it in the newest policy.
+    pub async fn choose_standby_preferences(&self) -> Result<(StandbyPreferences, bool)> {
+        let seen = self.profile.read(StandbyPolicy::load).await?;
+        let record = self.profile.read(SettingsRecord::load).await?.unwrap_or_default();
+        // That policy can also be a later choice, which only the directory's record shows.
+        if let Some(seen) = &seen
+            && record.is_reverted_by(seen)
+            && let Some(record) = self.exchange_record(MAX_CALL_RETRY_DELAY, |_| ()).await?
+        {
+            return Ok((record.choose_preferences(Some(seen), true), record.is_reverted_by(seen)));
+        }
+        Ok((record.choose_preferences(seen.as_ref(), false), false))
     }
 
     async fn store_standby_policy(
         &self,
         route: Route,
         preferences: &StandbyPreferences,
+        is_choice: bool,
     ) -> Result<()> {
         let policy =
             StandbyPolicy::sign(self.get_account_key()?, self.federation.id(), route, preferences);
         policy.check_home_count()?;
         self.session.update_account(AccountRequest::SetStandbyPolicy(policy.clone())).await?;
-        record_policy(&self.profile, policy.record, false).await
+        store_seen_policy(&self.profile, policy, is_choice).await
     }
 
     async fn renew_route(&self, route: Route) -> Result<()> {
@@ -92,7 +100,6 @@ pub(crate) async fn fetch_standby_policy(
     federation: &Federation,
     profile: &Profile,
     account: AccountId,
-    has_account_key: bool,
 ) -> Result<Option<StandbyPolicy>> {
     let Some(policy) = session.get_standby_policy().await? else { return Ok(None) };
     if policy.account != account {
@@ -100,38 +107,31 @@ pub(crate) async fn fetch_standby_policy(
             format!("got the standby policy of {}, expected that of {account}", policy.account);
         return Err(Error::RelayMisbehaved(detail));
     }
-    let policy = federation.verify_record(policy)?.record;
-    record_policy(profile, policy.clone(), has_account_key).await?;
-    Ok(Some(policy))
+    let policy = federation.verify_record(policy)?;
+    store_seen_policy(profile, policy.clone(), false).await?;
+    Ok(Some(policy.record))
 }
 
-/// Keeps the newest policy, so that neither a recovery nor a home can reset the preferences.
-/// With `keeps_reverted_choice`, it also keeps a choice that this device has to repeat.
-async fn record_policy(
+/// Keeps the newest policy, so that neither a recovery nor a home can reset the preferences. One that
+/// `is_choice` also becomes the last change in the profile's record.
+async fn store_seen_policy(
     profile: &Profile,
-    policy: StandbyPolicy,
-    keeps_reverted_choice: bool,
+    policy: Signed<StandbyPolicy>,
+    is_choice: bool,
 ) -> Result<()> {
-    let store = profile.write(move |database| match StandbyPolicy::load(database)? {
-        Some(stored) if stored == policy || stored.version > policy.version => Ok(()),
-        Some(stored) if keeps_reverted_choice && is_reverted_by_recovery(&stored, &policy) => {
-            Ok(())
+    let store = profile.write(move |database| {
+        if is_choice {
+            SettingsRecord::update_stored(database, |record| record.set_policy(policy.clone()))?;
         }
-        _ => policy.store(database),
+        if StandbyPolicy::load(database)?.is_some_and(|stored| stored.version > policy.version)
+            || Signed::load(database)?.as_ref() == Some(&policy)
+        {
+            return Ok(());
+        }
+        policy.record.store(database)?;
+        policy.store(database)
     });
     store.await
-}
-
-/// Returns whether the device that signed `next` for a recovery had older preferences than `stored`.
-/// Each change of the preferences takes a route version, so none lies between the two.
-fn is_reverted_by_recovery(stored: &StandbyPolicy, next: &StandbyPolicy) -> bool {
-    next.version.checked_sub(1) == Some(stored.version)
-        && next.incarnation > stored.incarnation
-        && next.to_preferences() != stored.to_preferences()
-}
-
-impl Property for StandbyPolicy {
-    const NAME: &'static str = "standby_policy";
 }
 
 /// The home may vanish, and a maintenance pass must end before the next can start.

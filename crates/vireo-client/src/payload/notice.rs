@@ -52,8 +52,8 @@ pub(crate) enum Notice {
     Unshown { cursors: Vec<Cursor> },
     /// From a device to its own account: `devices` have no copies of its messages up to `key`.
     CopiesOmitted { devices: Vec<DeviceId>, key: MessageKey },
-    /// From a device to its own account: what it last knew of each sender's block.
-    Blocks { observations: Vec<(AccountId, BlockObservation)> },
+    /// From a device of ae6e30d to its own account. It is ignored.
+    Blocks { observations: Vec<(AccountId, HomeTime, bool)> },
     /// From a recovering device to its own account: the home that keeps an archive for `devices`.
     FormerHome { archive: Archive, devices: Vec<DeviceId> },
     /// From a device to itself: it has read each of these archives only up to the given position. It
@@ -87,7 +87,6 @@ impl Notice {
             Self::Offer { originals, .. } => originals.len(),
             Self::OfferAnswer { shown, missing } => shown.len() + missing.len(),
             Self::Replayed { ids, .. } | Self::NotStored { ids, .. } => ids.len(),
-            Self::Blocks { observations } => observations.len(),
             _ => 0,
         }
     }
@@ -136,7 +135,6 @@ impl Notice {
                     | Self::OfferAnswer { .. }
                     | Self::FirstRead { .. }
                     | Self::Deleted { .. }
-                    | Self::Blocks { .. }
             )
     }
 }
@@ -149,17 +147,10 @@ pub(crate) struct Archive {
 }
 
 /// A time on the clock of the account's home.
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub(crate) struct HomeTime {
     pub incarnation: u64,
     pub timestamp: Timestamp,
-}
-
-/// Whether the home had blocked a sender at `time`. At equal times, a block wins.
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub(crate) struct BlockObservation {
-    pub time: HomeTime,
-    pub is_blocked: bool,
 }
 
 /// Bounds the work for one notice. An offer of this many messages has 32 KiB.

@@ -5,7 +5,7 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use vireo_protocol::{
     AccountId, CommittedRoute, Device, EncryptionKey, FederationInfo, MessageKey, Receipt,
-    RelayDescriptor, RelayId, RouteRank, SecretKey, Signed,
+    RelayDescriptor, RelayId, RouteRank, SecretKey, Signed, StandbyPolicy,
 };
 
 use super::sql::{Encoded, Statements};
@@ -80,6 +80,16 @@ impl Property for Location {
 /// The account's newest known route, for a restored directory to which no relay can report it.
 impl Property for CommittedRoute {
     const NAME: &'static str = "committed_route";
+}
+
+/// The newest policy that this device has seen, also in an exported key or under an earlier release.
+impl Property for StandbyPolicy {
+    const NAME: &'static str = "standby_policy";
+}
+
+/// The newest policy that this device has fetched or signed.
+impl Property for Signed<StandbyPolicy> {
+    const NAME: &'static str = "signed_standby_policy";
 }
 
 /// The last key that this device assigned.

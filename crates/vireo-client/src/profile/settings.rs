@@ -1,5 +1,4 @@
-//! The profile's copy of the blocked senders, push subscriptions and closure, from which a recovery
-//! restores them.
+//! The profile's copy of the home's blocked senders, push subscriptions and closure.
 
 use std::collections::BTreeSet;
 
@@ -19,7 +18,7 @@ pub(crate) struct StoredSettings {
     /// The incarnation in which they were fetched, or 0.
     pub incarnation: u64,
     pub settings: AccountSettings,
-    /// The blocks that this device repeats after a recovery.
+    /// This device's blocks that the directory has not recorded. It repeats them after a recovery.
     pub own_blocks: BTreeSet<AccountId>,
 }
 
@@ -79,6 +78,11 @@ impl StoredSettings {
     /// Stores this copy, unless a change has replaced `previous` since it was loaded.
     pub fn replace_if_unchanged(&self, database: &Connection, previous: &Self) -> Result<()> {
         if Self::load_or_default(database)? == *previous { self.store(database) } else { Ok(()) }
+    }
+
+    pub fn set_blocked_senders(&mut self, senders: BTreeSet<AccountId>) {
+        self.own_blocks.retain(|sender| senders.contains(sender));
+        self.settings.blocked_senders = senders;
     }
 
     pub fn set_subscription(&mut self, device: DeviceId, subscription: Option<PushSubscription>) {

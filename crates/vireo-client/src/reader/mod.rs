@@ -17,7 +17,6 @@ use vireo_protocol::{Cursor, Event, InvalidSignature, Message, MessageKey, Times
 use self::deferred::defer_entry;
 use self::flows::IncomingFlows;
 use self::replay::{Replay, has_reached};
-use crate::blocks::reports::record_linked_device;
 use crate::conversations::expiry::erase_expired_messages;
 use crate::crypto::opener::{OpenError, Opener, create_unreadable_error};
 use crate::device_changes::{apply_changes, is_removal_known};
@@ -215,7 +214,6 @@ impl<'a> EntryReader<'a> {
                 Ok(EntryKind::Control)
             }
             Purpose::DeviceLink { device, .. } => {
-                record_linked_device(self.database, device)?;
                 match apply_changes(self.database, peer.account, vec![device], Vec::new())? {
                     // A later entry has reported the device of this archived link.
                     EntryKind::Control if self.deferred_origin.is_some() => Ok(EntryKind::Control),

@@ -4,7 +4,6 @@ use vireo_protocol::{Message, MessageKey};
 
 use super::EntryReader;
 use super::deferred::take_deferred_entry;
-use crate::blocks::history::store_block_report;
 use crate::crypto::opener::{OpenError, create_unreadable_error};
 use crate::device_changes::is_removal_known;
 use crate::payload::notice::Notice;
@@ -113,9 +112,6 @@ impl EntryReader<'_> {
                 if is_request && peer.account == self.recipient.account =>
             {
                 repairs.repeat_copy_range(peer.device, range)
-            }
-            Notice::Blocks { ref observations } if peer.account == self.recipient.account => {
-                store_block_report(self.database, self.entry_incarnation, peer.device, observations)
             }
             Notice::FirstRead { id } => repairs.offer_to_omitted_devices(peer, id),
             Notice::OfferAnswer { ref shown, ref missing } => {

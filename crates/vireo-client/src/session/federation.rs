@@ -58,7 +58,7 @@ impl Federation {
     /// Creates the context without connecting.
     pub fn new(info: FederationInfo, options: SessionOptions) -> Self {
         Self(Arc::new(Shared {
-            directory: create_directory_client(&info, &options),
+            directory: create_directory_client(&info, &options, MAX_LOOKUP_TIMEOUT),
             info,
             options,
             round_trip: Mutex::default(),
@@ -315,11 +315,21 @@ impl Federation {
         server: impl std::fmt::Display,
         lookup: impl Future<Output = T>,
     ) -> Result<T> {
-        let base_timeout = self.options().request_timeout.min(BASE_LOOKUP_TIMEOUT);
-        let limit = self.add_round_trips(base_timeout, CONNECTION_ROUND_TRIP_COUNT);
+        let limit = self.compute_lookup_timeout();
         timeout(limit, lookup)
             .await
             .map_err(|_| Error::Unreachable(format!("{server} did not answer within {limit:.1?}")))
+    }
+
+    fn compute_lookup_timeout(&self) -> Duration {
+        let base_timeout = self.options().request_timeout.min(BASE_LOOKUP_TIMEOUT);
+        self.add_round_trips(base_timeout, CONNECTION_ROUND_TRIP_COUNT)
+    }
+
+    /// Returns a client with its own connections to the directory of `info`. Its calls time out like a lookup,
+    /// unless a slow transfer progresses.
+    pub(crate) fn connect_to_directory(&self, info: &FederationInfo) -> DirectoryClient {
+        create_directory_client(info, self.options(), self.compute_lookup_timeout())
     }
 
     /// Asks the directory for the descriptor of `relay`. A failure keeps the cached one.
@@ -361,14 +371,14 @@ impl Federation {
     }
 }
 
-/// Creates a client with its own connections to the directory.
-pub(crate) fn create_directory_client(
+fn create_directory_client(
     info: &FederationInfo,
     options: &SessionOptions,
+    timeout: Duration,
 ) -> DirectoryClient {
     let directory_options = ClientOptions {
         source_address: options.source_address,
-        timeout: MAX_LOOKUP_TIMEOUT,
+        timeout,
         ..ClientOptions::default()
     };
     DirectoryClient::with_proxy(info.clone(), directory_options, options.proxy.clone())

@@ -29,8 +29,8 @@ mod timeline_reader;
 mod upload_window;
 
 pub use device::{DeviceConfig, DeviceSession, Push, SessionState};
+pub(crate) use federation::CONNECTION_ROUND_TRIP_COUNT;
 pub use federation::Federation;
-pub(crate) use federation::{CONNECTION_ROUND_TRIP_COUNT, create_directory_client};
 pub use options::SessionOptions;
 pub use relay_url::RelayUrl;
 pub use submission::{CopySubmission, MAX_PART_BYTES, Submission, SubmitCallback};

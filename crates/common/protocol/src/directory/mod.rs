@@ -7,12 +7,14 @@ mod audit_log;
 mod records;
 mod repair;
 mod requests;
+mod settings;
 
 pub use audit_log::*;
 pub use records::*;
 pub use repair::*;
 pub use requests::*;
 use serde::{Deserialize, Serialize};
+pub use settings::*;
 
 use crate::ApiError;
 

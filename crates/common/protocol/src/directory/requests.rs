@@ -4,6 +4,7 @@ use serde::{Deserialize, Serialize};
 
 use super::audit_log::*;
 use super::repair::*;
+use super::settings::*;
 use super::{
     AccountCountPage, Admission, ChangePage, Consistency, NodeStatus, OperationResult, ProbeResult,
     ReceiptUpdate, RelayRecord, Renewal,
@@ -123,6 +124,8 @@ define_requests! {
     JoinFleet -> (),
     ReadFleet -> Option<Signed<FleetRecord>>,
     DeferTakeover -> Option<crate::Timestamp>,
+    RecordSettings -> bool,
+    ReadSettings -> Option<Box<Signed<SealedSettings>>>,
 }
 
 impl Request {
