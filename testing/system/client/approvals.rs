@@ -116,7 +116,6 @@ async fn approval_after_a_recovery_reports_whether_the_device_has_the_account_ke
 }
 
 #[tokio::test]
-#[should_panic(expected = "the approval succeeds without the account key")]
 async fn approval_fails_if_another_profile_has_approved_without_the_key_after_a_recovery() {
     let federation = TestFederation::start(2).await;
     let phone = federation.create_client("phone", 0).await;

@@ -59,6 +59,22 @@ impl ApprovalRecords {
         }
         has_changed
     }
+
+    /// Returns whether the last approval of `device` precedes the recovery into `incarnation`.
+    pub fn is_discarded(&self, device: DeviceId, incarnation: u64) -> bool {
+        self.0.get(&device).is_some_and(|record| {
+            record
+                .last_request
+                .is_some_and(|(earlier, _)| earlier < incarnation || record.last_row_id.is_none())
+        })
+    }
+
+    /// Records that `device` may have opened the approval of another profile.
+    pub fn mark_foreign_approval(database: &Connection, device: DeviceId) -> Result<()> {
+        let mut records = Self::load(database)?.unwrap_or_default();
+        records.0.insert(device, ApprovalRecord::default());
+        records.store(database)
+    }
 }
 
 impl PendingApprovals {

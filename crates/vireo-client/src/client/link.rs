@@ -1,15 +1,20 @@
 //! Linking a device: the new device shows a code, and a device with the account key approves it.
 
 use tokio::time::{Instant, timeout_at};
-use vireo_protocol::{AccountId, ApiError, Cursor, ErrorCode, Event, Message, RouteRank, decode};
+use vireo_protocol::{
+    AccountId, AccountInfo, ApiError, Cursor, ErrorCode, Event, Message, RouteRank, TimelineEntry,
+    decode,
+};
 
 use super::IncompleteProfile;
 use crate::approvals::code::CODE_LIFETIME;
 use crate::approvals::state::{load_link_state, open_inherited_state};
-use crate::approvals::{APPROVAL_TIMEOUT, ApprovalRecord, PendingApprovals};
+use crate::approvals::{APPROVAL_TIMEOUT, ApprovalRecord, ApprovalRecords, PendingApprovals};
 use crate::discovery::{discover_federation, report_retries};
 use crate::entry::START_CURSOR;
 use crate::maintenance::devices::add_device;
+use crate::pages::PageReader;
+use crate::pages::positions::Item;
 use crate::payload::{Payload, Purpose};
 use crate::peer::Recipient;
 use crate::profile::device_lists::{load_own_device_list, store_device_list};
@@ -69,7 +74,7 @@ impl Client {
     /// the device, any process that uses the profile finishes the link.
     ///
     /// A device opens only its first approval. So a repeated call fails if `share_account_key` differs
-    /// from that one's, or if it is set and the device was approved from another profile.
+    /// from that one's, or if it is set and the device may have been approved from another profile.
     pub async fn approve_link(&self, code: &LinkCode, share_account_key: bool) -> Result<DeviceId> {
         let approve = async {
             // A recovery discards the envelopes that were sealed before it.
@@ -124,6 +129,13 @@ impl Client {
         }
         // The approval advances this flow's key, which the outbox's check for a restore must read first.
         self.wait_until_sealed(context.account).await?;
+        let device = code.device.id;
+        if share_account_key && self.may_have_foreign_approval(&info, device).await? {
+            context
+                .profile
+                .write(move |database| ApprovalRecords::mark_foreign_approval(database, device))
+                .await?;
+        }
         let (pending, is_listed) = (code.clone(), info.devices.record.is_active(code.device.id));
         let account_seed = share_account_key.then(|| account_key.to_seed());
         let store = move |database: &_| {
@@ -139,12 +151,46 @@ impl Client {
                 break sender;
             }
         };
-        let device = code.device.id;
         let seal = context.profile.write(move |database| {
             store_device_list(database, &devices)?;
             PendingApprovals::seal_approval(database, &sender, device)
         });
         seal.await
+    }
+
+    /// Returns whether another device may have approved `device` since a recovery discarded this profile's approval.
+    async fn may_have_foreign_approval(
+        &self,
+        info: &AccountInfo,
+        device: DeviceId,
+    ) -> Result<bool> {
+        let (own, incarnation) = (self.context.to_recipient(), info.route.incarnation);
+        let records = self.context.profile.read(ApprovalRecords::load).await?.unwrap_or_default();
+        let has_third_device =
+            info.devices.devices.iter().any(|listed| ![own.device, device].contains(&listed.id));
+        if !(has_third_device && records.is_discarded(device, incarnation)) {
+            return Ok(false);
+        }
+        let is_foreign_approval = |item: &Item| match item {
+            Item::Dropped { .. } => true,
+            Item::Entry(TimelineEntry { event: Event::Message(envelope), .. }, _) => {
+                let Message { flow, ciphertext, .. } = &envelope.message;
+                let purpose = decode::<Payload>(ciphertext).map(|payload| payload.purpose);
+                flow.sender == own.account
+                    && flow.device != own.device
+                    && matches!(purpose, Ok(Purpose::DeviceLink { device: linked, .. }) if linked == device)
+            }
+            Item::Entry(..) => false,
+        };
+        let (mut pages, mut cursor) =
+            (PageReader::new(&self.context), Cursor { incarnation, position: 0 });
+        while let Some(items) = pages.read_page(&mut cursor).await? {
+            if items.iter().any(is_foreign_approval) {
+                return Ok(true);
+            }
+        }
+        // An incarnation in between may have had one.
+        Ok(incarnation > 2)
     }
 }
 
