@@ -1,7 +1,5 @@
 # Groups: membership and keys
 
-**Status.** A design; the library has no groups yet. Only the membership rules and their model exist, outside the released code.
-
 **Problem.** A group has up to 1,000 accounts with several devices each. Vireo has no order across senders, lets messages expire and
 supports restored profiles, so MLS, which needs every commit in one order, does not fit. Membership must converge without an order, and
 must do so although members, former admins and stolen devices sign whatever they like.
@@ -21,8 +19,9 @@ it against dishonest and restored signers gave five faults:
 
 ## Membership
 
-The group id is `H("vireo/group/1", owner, nonce)`. The state is a set of signed records, and the members are a function of that set.
-A record's signature covers the federation and the group id. Records travel encrypted, in silent one-to-one messages, never as notices.
+The group id is a fixed 8-byte prefix and 24 bytes of `H("vireo/group/1", owner, nonce, name)`. The state is a set of signed records, and the members are a function of that set.
+A record's signature covers the federation and the group id. Records travel encrypted for the identity keys of one account's devices, in signed envelopes.
+They use no ratchet, because a restored profile cannot decrypt what its ratchets have passed, and must see a removal again before it writes.
 
 | Record | Signed by | Counts |
 |---|---|---|
@@ -39,8 +38,9 @@ A record's signature covers the federation and the group id. Records travel encr
 5. An admin that sees a removal become void signs it again (*ratification*). An addition is never ratified: both directions fail closed.
 6. A device that has seen a removal encrypts nothing for that account until an addition with a higher generation, even if the removal becomes
    void. It reports such a *disputed* removal to the admins, who add or remove the account.
-7. Each message has a digest of the sender's records. If it differs, the two devices exchange records, pairwise and within the repair quota.
-   Void records are deleted, and a record that no longer decides anything under its grant can be.
+7. Each message has a digest of the sender's records. If it differs, the two devices exchange the ids of their records and then the missing ones,
+   within the repair quota. A former member gets only the records that prove its removal.
+   Void records are deleted.
 8. No record is evicted. A device that holds more than 16,384 records of one grant refuses further ones, and *suspends* the group: it sends nothing
    until a demotion or a revocation voids them. The records prove the excess, so every member suspends. An honest admin refuses **additions** of new accounts
    once the records name 8,192, so its removals always fit. The owner compacts a grant by renewing it, with adoption; its account key has no limit.
@@ -49,9 +49,11 @@ An earlier rule 8 kept the changes with the lowest digests. That converges but f
 
 ### Invitations and blocks
 
-An added account is *invited*: it gets the records, but no chain key and no message, and its messages are not shown. `group accept` sends an acceptance
-of that generation, signed by one of its devices, to the members; only then do they encrypt for it. Declining is a `Departure`. An invitation counts toward
-the 1,000 members, and an admin can remove it. An invitation from a blocked admin is refused by the home like any message.
+An added account is a member at once, and gets the messages from then on. For its own devices the group is a request: it has the status `invited`, and they send
+nothing until `group accept`, which only the account's own devices learn of. Declining is a `Departure`. An invitation from a blocked admin is refused by the home like any message.
+
+The first design encrypted for an account only after a signed acceptance had reached the sender. Filling a group then costs 1,000 × 1,000 envelopes and 1,000 records on
+every device, and a lost or late acceptance silently withholds messages. It protected nothing: the admin has chosen the reader, and anyone can write to any account.
 
 A block does not change membership. The blocker's home refuses the blocked member's envelopes, so the blocker misses those messages and requests no repair
 of them; that member's records still arrive from others. The blocked member keeps reading the blocker's group messages.
@@ -61,7 +63,7 @@ of them; that member's records still arrive from others. The blocked member keep
 The model runs the rules on 7 accounts with 2 devices each, for 80 steps. A third of the accounts are dishonest, and a quarter of
 the other second devices are stolen. They sign any record that their keys can, and pass on any subset of all records. Honest devices
 lose 10% of their messages and are restored from backups. The schedules are random, not exhaustive, and signatures are assumed unforgeable.
-The limit of rule 8 is 3 records. Acceptances, the limit of 8,192 accounts and the deletion of superseded records are not modelled.
+The limit of rule 8 is 3 records. The limit of 8,192 accounts is not modelled.
 
 | Property | Rule without which it fails, and the first failing seed |
 |---|---|
@@ -88,38 +90,56 @@ change. It now ratifies the highest removal that it has seen, once nothing outra
 
 ## Keys
 
-Each sending device has one Megolm session (a *chain*) of `vodozemac` for each group. A message is encrypted as now, under a random content key, and the chain wraps only that key.
+Each sending device has one Megolm session (a *chain*) of `vodozemac` for each group. A message is encrypted under a random content key, and the chain wraps only that key.
+Each member gets an ordinary envelope, with one of three bodies. Each body has a content key of its own.
+
+| Body | For | The content key is wrapped by | Its label has the chain key |
+|---|---|---|---|
+| Chain | The members whose listed devices all have the chain | Megolm, once | No |
+| Shared | The other members | Olm, for each device, as in a one-to-one message | At the next unused index |
+| Single | A resend, or a repetition after a restore or a recovery | Olm, likewise | No |
 
 ```text
-head = purpose 0, the sender's device list
-part = for each of this recipient's devices that lacks the chain: Olm(group id, chain id, chain key at this index)
-tail = extension(chain id, Megolm(content key)), header(message id, token), AEAD(content key, body)
-body = group id, digest of the records, attributes, content
-associated data = "vireo/group-message/1", federation, sender, device, chain id, message id
+label = AEAD(H("vireo/group-label/1", content key), group id, the message's key, digest and count of the records, generations, chain key)
+associated data of a chain or shared body = "vireo/group-message/1", sender, device, message id
+
 ```
 
-`head` and `tail` are the same for all members, so that one upload can carry them. Each recipient still gets an envelope of its own, whose signature
-covers the recipient and the message key. That signature, not Megolm's, authenticates the sender, so a member cannot pass another's message to a third as new.
+The envelopes of a chain body differ only in the 8 bytes of the flow's previous key, so one upload carries them and read receipts work unchanged. The envelope's signature covers the recipient and the key. That signature, not Megolm's, authenticates the sender, so a member
+cannot pass another's message to a third as new. Relays see no group id.
 
 | Rule | Reason |
 |---|---|
-| A receiver stores a chain under the signer of the envelope that brought it, and under the group id inside the Olm message. The body must name the same group. | No member can claim another's chain, or move a message to another group |
-| It shows a message only if the sender is a member in its view. For an unknown sender it first exchanges records, and then requests the message. | A new member's first message can overtake its addition |
+| A receiver stores a chain under its group and the signer of the envelope that brought it, and only if both accounts are members. | No member can claim another's chain or use it in another group, and no stranger fills the profile |
+| It shows a message only if the sender is a member in its view. If the sender's addition may be in transit, it first exchanges records, and then requests the message. | A new member's first message can overtake its addition |
 | It advances the chain past each message in the transaction that stores it. | A later theft of the profile reveals no deleted message. A skipped message is repaired. |
-| A sender reads its timeline, then fixes the recipients when it first seals the message, and checks rule 6 again for each envelope and resend. | A queued message does not reach a member who was removed meanwhile |
-| It starts a new chain after **any** removal, departure or revocation that it sees among the members, after 100 messages and after 7 days. | The first design rotated only for a known holder. A restored profile has forgotten to whom it gave the chain. |
-| A run of a profile gives out only a chain that it has created. It may continue an older one for the devices that have it. | A restored profile would give a new member the chain at an index that it has already used, and with it earlier messages. Reusing an index otherwise reveals nothing, because the chain wraps only random keys. |
+| A sender reads its timeline up to its login, then fixes the *audience*, and checks rule 6 again for each envelope and resend. | A queued message does not reach a member who was removed meanwhile |
+| An edit has the audience of its message. A message from a restored outbox has that of the time when it was queued. | Either would show a new member something earlier |
+| A message has no chain body once an account has joined after its audience was fixed. | That account has the chain, and a delayed envelope uses a later index |
+| A sender starts a new chain after **any** removal, departure or revocation that it sees among the members, after 100 messages and after 7 days. | The first design rotated only for a known holder. A restored profile has forgotten to whom it gave the chain. |
+| A run of a profile gives out only a chain that it has created. It may continue an older one for the members that have it. | A restored profile would give a new member the chain at an index that it has already used, and with it earlier messages. Reusing an index otherwise reveals nothing, because the chain wraps only random keys. |
 | A profile that detects its restore starts a new chain in every group. | Each member has advanced past a used index, and would request a repair of each such message |
-| A repair is pairwise, for an addressee that rule 6 still permits. It never resends a chain key; the next message brings the current one. | The token is the same for all members |
-| A device that revokes another sends its new list to the members of its groups. Senders also fetch each member's list daily. | Fetching 1,000 lists each minute, as for one contact, is too expensive |
-| A linked device inherits the records, the seen removals and the chains at their current index. | It reads what senders with a stale list encrypt, and nothing earlier. Its revocation rotates those chains. |
-| Receipts name ranges of a chain's indexes. | The header's previous key is per flow, and cannot be in `tail` |
-| A sender that learns of a member late tells it the key of its last message without that member, as `SentMessagesMissing` does. It sends no content. | An admin could otherwise get history for a new member by backdating the addition |
+| A repair is pairwise, for a member of the audience that rule 6 still permits. It never has a chain key; the next message brings the current one. | The token is the same for all members |
+| A device with the account key sends each new device list to the members of its groups, and the records to its own account. A shared body uses a list that is at most a minute old, as a one-to-one message does. | Fetching 1,000 lists each minute is too expensive, so a chain body fetches none |
+| A linked device inherits no chain. | It gets each with the sender's next message, and requests what was unread at the link |
+| A sender that learns of a member late tells it the key of its last message without that member. It sends no content. | An admin could otherwise get history for a new member by backdating the addition |
 
-A device of ae6e30d finds no key, requests the message with the token, and shows the resend as a one-to-one message.
+A device of ae6e30d skips the records, cannot decrypt a chain or shared body, requests the message with the token, and shows the resend as a one-to-one message.
 
-**Not provided.** A sender can give different members different content. After a theft, a chain heals only at its rotation. Each rotation costs about
-436 KB for 1,000 devices, for each sender that writes again; a short-lived sender also pays that after an addition. Advancing the chain by the clock
-would avoid the latter, but `vodozemac` cannot advance an outbound session. Relays see who gets the same body.
+## The rows of a message
 
-The membership rules and their model are in commit `37fda748`. They are not in the tree until the rest of groups is built.
+Outcomes, receipts, repairs, offers and restores are about 3,000 lines that assume one row of `sent` for each message and recipient.
+
+| Option | Verdict |
+|---|---|
+| A second set of rules for groups, with receipts for ranges of a chain | The first design. Every fault of the one-to-one rules would have to be found twice. |
+| One ordinary message for each member, with its own header id | The id and the previous key are 26 bytes a copy: 83 KB for 1,000 members, above the 70 KB. The content would be stored and copied 1,000 times. |
+| One row with the content, and a *delivery* without content for each member | Chosen. A delivery's id is the message's XOR the member's, and only the notices that name it are converted. |
+
+A group's id is stored where a recipient's is, behind a fixed prefix, so conversations, edits, deletions, lifetimes, idempotency keys and copies needed almost no change.
+
+The first test of concurrent changes did not converge: two admins each added an account, and neither account heard of the other admin's changes until somebody wrote. It
+would have written to a removed member first. An admin that merges a concurrent addition now sends the new member its digest.
+
+**Not provided.** A sender can give different members different content. After a theft, a chain heals only at its rotation. Records have no forward secrecy; the profile
+holds them anyway. Relays see who gets the same body.

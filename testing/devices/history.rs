@@ -9,6 +9,7 @@ use vireo_client::{
 };
 
 use crate::envelopes::StoredEnvelope;
+use crate::groups::{GroupHistory, GroupState};
 use crate::revisions::RevisedMessage;
 
 #[derive(Clone, Default)]
@@ -18,6 +19,7 @@ pub struct History {
     pub runs: Vec<Run>,
     pub messages: Vec<MessageRecord>,
     pub revised_messages: Vec<RevisedMessage>,
+    pub groups: GroupHistory,
     /// The message for each key that a sending account has reported.
     pub message_indexes: BTreeMap<MessageKey, usize>,
     /// Crashes, and errors that no injected fault explains.
@@ -73,6 +75,7 @@ pub struct FinalState {
     pub revised: Vec<(usize, usize)>,
     /// The revised messages of which its files contain plaintext.
     pub plaintexts: BTreeSet<usize>,
+    pub groups: GroupState,
 }
 
 /// One process of a device.
@@ -143,5 +146,5 @@ pub fn get_failed_key(kind: &EntryKind, account: AccountId) -> Option<(AccountId
     }
 }
 
-/// The last index stands for all revised messages.
+/// The last index stands for all revised messages and those to groups.
 pub const MAX_MESSAGES: usize = 256;

@@ -1,6 +1,6 @@
 //! Drives the client library, one process for each device, through restores, imports, links,
 //! revocations, moves, recoveries, clock steps, kills and slow links, and checks the plaintexts,
-//! with their edits and deletions.
+//! with their edits and deletions, and those of groups.
 //! Meanwhile relays are paused, killed and taken over.
 //!
 //! `VIREO_SEEDS=FIRST..END` selects the seeds, and `VIREO_CONCURRENT_SEEDS` how many run at once.
@@ -8,6 +8,7 @@
 mod checker;
 mod device;
 mod envelopes;
+mod groups;
 mod history;
 mod proxy;
 mod relay_faults;

@@ -5,10 +5,11 @@ use std::path::PathBuf;
 use serde::{Deserialize, Serialize};
 use tokio::io::{AsyncBufReadExt, BufReader};
 use vireo_client::{
-    AccountId, Client, Cursor, DeviceId, Draft, Entry, Error, MessageId, MessageKey, Result,
-    SentStatus,
+    AccountId, Client, Cursor, DeviceId, Draft, Entry, Error, GroupId, MessageId, MessageKey,
+    Result, SentStatus,
 };
 
+use crate::groups::{GroupCall, GroupState, inspect_groups, parse_group_content, run_group_call};
 use crate::history::{build_content, get_failed_key, parse_content};
 use crate::revisions::{Revision, parse_version, run_revision};
 
@@ -38,6 +39,7 @@ pub enum Command {
         share_account_key: bool,
     },
     Revise(usize, Revision),
+    Group(GroupCall),
     Revoke(DeviceId),
     Move(String),
     Recover(String),
@@ -61,6 +63,7 @@ pub enum Event {
     /// The conversation lists a failed message under this key.
     Identified(usize, MessageKey),
     Revised(usize, Revision, Option<MessageId>),
+    GroupCallReturned(GroupCall, Option<GroupId>),
     Revoked(DeviceId),
     Exported(String),
     Synchronized {
@@ -71,6 +74,7 @@ pub enum Event {
         entries: Vec<Entry>,
         sent: Vec<(usize, SentStatus)>,
         revised: Vec<(usize, usize)>,
+        groups: GroupState,
     },
     /// A call failed.
     Error {
@@ -157,6 +161,7 @@ async fn print_timeline(client: Client) {
                         client.read_conversation(recipient, None, usize::MAX).await.unwrap();
                     if let Some(message) = messages.iter().find(|message| message.key == key)
                         && parse_version(&message.content).is_none()
+                        && parse_group_content(&message.content).is_none()
                     {
                         print_event(&Event::Identified(
                             parse_content(&message.content).unwrap(),
@@ -191,6 +196,10 @@ async fn run_command(client: &Client, command: Command) -> Result<()> {
         }
         Command::Revise(index, revision) => {
             Event::Revised(index, revision, run_revision(client, index, revision).await?)
+        }
+        Command::Group(call) => {
+            let group = run_group_call(client, &call).await?;
+            Event::GroupCallReturned(call, group)
         }
         Command::Approve { code, share_account_key } => {
             return client.approve_link(&code.parse()?, share_account_key).await.map(drop);
@@ -227,7 +236,12 @@ async fn inspect_profile(client: &Client, contacts: Vec<AccountId>) -> Result<Ev
     loop {
         let page = client.read_history(entries.last().map(|entry| entry.cursor)).await?;
         if page.is_empty() {
-            return Ok(Event::Inspected { entries, sent, revised });
+            return Ok(Event::Inspected {
+                entries,
+                sent,
+                revised,
+                groups: inspect_groups(client).await?,
+            });
         }
         entries.extend(page);
     }

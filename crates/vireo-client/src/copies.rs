@@ -13,6 +13,7 @@ use crate::message_id::HeaderId;
 use crate::payload::attributes::Attributes;
 use crate::peer::Recipient;
 use crate::profile::attributes::load_attributes;
+use crate::profile::deliveries::replace_delivery_keys;
 use crate::profile::device_lists::load_own_device_list;
 use crate::profile::outbox::{Copies, Job, queue_job};
 use crate::profile::properties::{Location, Property};
@@ -37,8 +38,9 @@ pub(crate) fn update_status(
 pub(crate) fn copy_to_other_devices(
     database: &Connection,
     own: Recipient,
-    keys: BTreeMap<MessageKey, bool>,
+    mut keys: BTreeMap<MessageKey, bool>,
 ) -> Result<()> {
+    replace_delivery_keys(database, &mut keys)?;
     if keys.is_empty() {
         return Ok(());
     }

@@ -1,15 +1,16 @@
 //! A message to send, and the result of sending it.
 
+use crate::GroupId;
 use std::time::Duration;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use vireo_protocol::{AccountId, MessageKey, MessageStatus};
+use vireo_protocol::{AccountId, ApiError, MessageKey, MessageStatus};
 
 /// A message to send.
 #[derive(Clone)]
 pub struct Draft {
-    /// The receiving account.
+    /// The receiving account, or a group's [`GroupId::to_address`].
     pub recipient: AccountId,
     /// The plaintext, of at most [`MAX_CONTENT_BYTES`].
     pub content: Bytes,
@@ -33,6 +34,11 @@ impl Draft {
             lifetime: None,
             is_silent: false,
         }
+    }
+
+    /// Creates a draft for the members of `group`, with at most [`MAX_GROUP_CONTENT_BYTES`].
+    pub fn to_group(group: GroupId, content: impl Into<Bytes>) -> Self {
+        Self::new(group.to_address(), content)
     }
 
     /// Sets the idempotency key.
@@ -62,3 +68,16 @@ pub struct Saved {
 
 /// Maximum length of a message. It leaves 12 KiB of an envelope for the keys of 32 devices.
 pub const MAX_CONTENT_BYTES: usize = 244 * 1024;
+
+/// Maximum length of a message to a group. Each member's timeline holds a copy.
+pub const MAX_GROUP_CONTENT_BYTES: usize = 16 * 1024;
+
+/// Refuses `content` if it is too long for `recipient`.
+pub(crate) fn check_content_length(recipient: AccountId, content: &[u8]) -> Result<(), ApiError> {
+    match GroupId::from_address(recipient) {
+        Some(_) => {
+            ApiError::check_limit("group message length", content.len(), MAX_GROUP_CONTENT_BYTES)
+        }
+        None => ApiError::check_limit("message length", content.len(), MAX_CONTENT_BYTES),
+    }
+}

@@ -7,7 +7,7 @@ use vireo_protocol::{
     Timestamp,
 };
 
-use crate::MessageId;
+use crate::{ConversationId, GroupId, MessageId};
 
 /// One position of the account's timeline.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -39,6 +39,8 @@ pub enum EntryKind {
         expires_at: Option<Timestamp>,
         /// Whether the sender asks for no notification.
         is_silent: bool,
+        /// Set if the message is to a group, of which this device knows the sender as a member.
+        group: Option<GroupId>,
     },
     /// A message from this account will never be delivered.
     Expired {
@@ -153,6 +155,8 @@ pub enum EntryKind {
         id: MessageId,
         /// The highest revision applies, and among equal ones the content that sorts last.
         revision: u32,
+        /// Set if the edit is to a group.
+        group: Option<GroupId>,
     },
     /// A message has been deleted by its author, or for this account by one of its devices. This device
     /// has erased it.
@@ -183,6 +187,42 @@ pub enum EntryKind {
         /// The last one that the reporting device knew.
         previous_home: Option<RelayId>,
     },
+    /// An admin has added this account to a group. Answer with `accept_group` or `leave_group`.
+    GroupInvitation {
+        /// The group.
+        group: GroupId,
+        /// Its name, which its owner has chosen.
+        name: String,
+        /// The admin, verified.
+        inviter: AccountId,
+    },
+    /// The members or admins of a group have changed in this device's view.
+    GroupChanged {
+        /// The group.
+        group: GroupId,
+        /// The changes, in the order in which this device has applied them.
+        changes: Vec<GroupChange>,
+    },
+    /// A member has written to a group after this account's addition, and before it knew of that. It does not
+    /// send those messages again.
+    GroupMessagesMissing {
+        /// The group.
+        group: GroupId,
+        /// The member, verified.
+        sender: AccountId,
+        /// The key of the last such message of one of its devices.
+        key: MessageKey,
+    },
+    /// A message to a group is not shown, because its sender is no member in this device's view. It may have been
+    /// sent just before that sender's removal.
+    GroupMessageRefused {
+        /// The group.
+        group: GroupId,
+        /// The sending account, verified.
+        sender: AccountId,
+        /// The key of its envelope.
+        key: MessageKey,
+    },
 }
 
 impl EntryKind {
@@ -193,6 +233,18 @@ impl EntryKind {
             | Self::Edited { id, .. }
             | Self::Deleted { id, .. }
             | Self::Erased { id, .. } => Some(id),
+            _ => None,
+        }
+    }
+
+    /// Returns the group that this entry concerns.
+    pub fn get_group(&self) -> Option<GroupId> {
+        match *self {
+            Self::Message { group, .. } | Self::Edited { group, .. } => group,
+            Self::GroupInvitation { group, .. }
+            | Self::GroupChanged { group, .. }
+            | Self::GroupMessagesMissing { group, .. }
+            | Self::GroupMessageRefused { group, .. } => Some(group),
             _ => None,
         }
     }
@@ -220,12 +272,42 @@ impl EntryKind {
 pub struct SentMessage {
     /// The sent or edited message.
     pub id: MessageId,
-    /// The receiving account.
-    pub recipient: AccountId,
+    /// The receiving account or group.
+    pub recipient: ConversationId,
     /// The key of the message, or of the edit.
     pub key: MessageKey,
     /// Whether the device has edited the message.
     pub is_edit: bool,
+}
+
+/// One change of an [`EntryKind::GroupChanged`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct GroupChange {
+    /// Who has made the change, verified. It is the owner if the change follows from a demotion or a revocation.
+    pub author: AccountId,
+    /// The account that it concerns.
+    pub account: AccountId,
+    /// What has happened to that account.
+    pub kind: GroupChangeKind,
+}
+
+/// The kind of a [`GroupChange`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum GroupChangeKind {
+    /// It has become a member.
+    Added,
+    /// It has been removed.
+    Removed,
+    /// It has left.
+    Left,
+    /// It has become an admin.
+    Promoted,
+    /// It is no longer an admin, and still a member.
+    Demoted,
+    /// Its removal has become void, because the signer has lost its authority. The author has seen that removal,
+    /// and sends it nothing until an admin adds it again.
+    Disputed,
 }
 
 /// Why an unreadable message is not sent again.

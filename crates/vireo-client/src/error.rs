@@ -42,6 +42,12 @@ pub enum Error {
     /// The message was removed from the outbox with `cancel_message`.
     #[error("the message was cancelled")]
     Cancelled,
+    /// This device has no such group. Its invitation may be unread.
+    #[error("this device does not know the group {0}")]
+    UnknownGroup(String),
+    /// This account's role in a group does not allow the call.
+    #[error("{0}")]
+    NotPermitted(String),
     /// The client or session has been dropped.
     #[error("the client is closed")]
     Closed,
@@ -60,6 +66,8 @@ impl Error {
             Self::AccountExists(_) => "account_exists",
             Self::MissingAccountKey => "missing_account_key",
             Self::Cancelled => "cancelled",
+            Self::UnknownGroup(_) => "unknown_group",
+            Self::NotPermitted(_) => "not_permitted",
             Self::Closed => "closed",
         }
         .to_owned()

@@ -45,7 +45,7 @@ pub(crate) async fn fetch_keys(
 ) -> FetchedKeys {
     let window = context.federation.info().delivery_window();
     let deadline = fetch.waiting_since.map(|time| time + window);
-    let mut failure_count = 0;
+    let (mut failure_count, mut has_failed) = (0, false);
     let (mut failing_since, mut probe_guard) = (None, None);
     let mut outage: Option<Arc<Outage>> = None;
     loop {
@@ -64,7 +64,8 @@ pub(crate) async fn fetch_keys(
         if remaining_time == Some(Duration::ZERO) {
             return FetchedKeys { is_absent: true, ..FetchedKeys::default() };
         }
-        if failure_count == 0 {
+        // The own home's rate limit says nothing about the recipient.
+        if !error.is_refusal(ErrorCode::RateLimited) && !std::mem::replace(&mut has_failed, true) {
             tracing::warn!(account = %fetch.query.account, %error, "retrying a fetch of keys");
             on_failure();
         }

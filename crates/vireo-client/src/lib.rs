@@ -36,6 +36,8 @@ mod draft;
 mod entry;
 mod error;
 mod former_homes;
+mod group_id;
+mod groups;
 mod home_changes;
 mod inbox;
 mod key_fetch;
@@ -71,12 +73,19 @@ pub use conversations::deletion::Scope;
 pub use conversations::listing::Conversation;
 pub use conversations::reading::ConversationMessage;
 pub use discovery::ProgressCallback;
-pub use draft::{Draft, MAX_CONTENT_BYTES};
-pub use entry::{Entry, EntryKind, RepairFailure, SentMessage, SentStatus};
+pub use draft::{Draft, MAX_CONTENT_BYTES, MAX_GROUP_CONTENT_BYTES};
+pub use entry::{
+    Entry, EntryKind, GroupChange, GroupChangeKind, RepairFailure, SentMessage, SentStatus,
+};
 pub use error::{Error, Result};
+pub use group_id::{ConversationId, GroupId};
+pub use groups::MAX_GROUP_MEMBERS;
+pub use groups::listing::Group;
 pub use message_id::MessageId;
 pub use options::ClientOptions;
 pub use outbox::listing::OutboxMessage;
+pub use profile::deliveries::MemberOutcome;
+pub use profile::groups::GroupStatus;
 #[cfg(feature = "test-device")]
 pub use test_device::TestDevice;
 pub use vireo_protocol::{

@@ -94,6 +94,13 @@ impl HeaderId {
         Self(rand::random())
     }
 
+    /// Converts the id of a message to a group into that of its delivery to `member`, or back. Like
+    /// [`Self::generate_neighbor`], it keeps the prefix.
+    pub fn toggle_member(mut self, member: AccountId) -> Self {
+        self.0[4..].iter_mut().zip(member.0).for_each(|(byte, mask)| *byte ^= mask);
+        self
+    }
+
     /// Generates an id with the same prefix, which keeps the index writes of a batch on few pages.
     pub fn generate_neighbor(mut self) -> Self {
         self.0[4..].copy_from_slice(&rand::random::<[u8; 12]>());

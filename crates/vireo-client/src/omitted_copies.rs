@@ -114,7 +114,7 @@ pub(crate) fn is_key_forgotten(
 }
 
 fn queue_omission(database: &Connection, account: AccountId, devices: Vec<DeviceId>) -> Result<()> {
-    let sql = "SELECT key FROM sent WHERE device IS NULL AND recipient != ?
+    let sql = "SELECT key FROM sent WHERE device IS NULL AND parent_id IS NULL AND recipient != ?
                AND NOT EXISTS (SELECT 1 FROM unsaved WHERE id = sent.id) ORDER BY key DESC LIMIT 1";
     let Some(key) = database.query_value(sql, [account.0])? else { return Ok(()) };
     queue_notice(database, account, Notice::CopiesOmitted { devices, key })

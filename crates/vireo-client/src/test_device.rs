@@ -14,6 +14,9 @@ use crate::crypto::prekeys::{create_identity, create_prekey_upload};
 use crate::crypto::ratchets::Run;
 use crate::crypto::sealer::{Sealer, Sender};
 use crate::entry::START_CURSOR;
+use crate::groups::Groups;
+use crate::groups::exchange::Reading;
+use crate::groups::listing::load_group;
 use crate::message_id::HeaderId;
 use crate::payload::attributes::Target;
 use crate::payload::notice::Notice;
@@ -21,7 +24,7 @@ use crate::payload::{Original, Purpose};
 use crate::peer::Recipient;
 use crate::profile::MIGRATIONS;
 use crate::profile::device_lists::{load_device_list, store_device_list};
-use crate::profile::outbox::{insert_draft, load_sealed_row};
+use crate::profile::outbox::{Job, insert_draft, load_queued_row, load_sealed_row};
 use crate::profile::properties::Identity;
 use crate::profile::sent::{SentRecord, store_own_record};
 use crate::reader::EntryReader;
@@ -172,13 +175,39 @@ impl TestDevice {
     pub fn receive_ephemeral(&self, edit: impl Fn(Vec<u8>) -> Vec<u8>) {
         let (sender, devices) = (self.to_sender(), [self.identity.to_device()]);
         let mut message =
-            seal_ephemeral(&self.database, &sender, sender.account, &devices, b"text")
+            seal_ephemeral(&self.database, &sender, sender.account, &devices, None, b"text")
                 .unwrap()
                 .record;
         message.ciphertext = edit(message.ciphertext.to_vec()).into();
         let message = sender.device_key.sign(FEDERATION, message);
         let content = open_ephemeral(&self.database, self.to_recipient(), &message).unwrap();
-        assert!(content.is_none_or(|content| content == "text"));
+        assert!(content.is_none_or(|content| content == (None, "text".into())));
+    }
+
+    /// Handles an invitation whose plaintext `edit` has changed, and returns whether it is accepted. Panics if that
+    /// fails the profile or yields another group.
+    pub fn receive_group_notice(&self, edit: impl Fn(Vec<u8>) -> Vec<u8>) -> bool {
+        let (owner, account) = (Self::generate(), self.identity.account);
+        let group = owner.to_groups().create_group("name".to_owned(), [account].into()).unwrap();
+        let Some(Job::Group(_, job)) =
+            load_queued_row(&owner.database, account, 0).unwrap().unwrap().job
+        else {
+            panic!("expected an invitation");
+        };
+        let plaintext = owner.to_groups().encode_job(&mut Default::default(), account, group, &job);
+        let (plaintext, inviter) = (edit(plaintext.unwrap().unwrap()), owner.identity.account);
+        let entry =
+            match self.to_groups().handle_notice(inviter, &plaintext, Reading::History).unwrap() {
+                Ok(EntryKind::Control) | Err(_) => return false,
+                Ok(entry) => entry,
+            };
+        assert_eq!(entry, EntryKind::GroupInvitation { group, name: "name".to_owned(), inviter });
+        assert_eq!(load_group(&self.database, account, group).unwrap().members, [inviter, account]);
+        true
+    }
+
+    pub(crate) fn to_groups(&self) -> Groups<'_> {
+        Groups { database: &self.database, own: self.to_recipient(), now: Timestamp::now() }
     }
 
     pub(crate) fn take_sealed_messages(&self) -> Vec<Message> {

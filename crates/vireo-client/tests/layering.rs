@@ -9,9 +9,9 @@ use syn::{ImplItem, Item};
 
 /// From the lowest to the highest. `docs/architecture.md` describes the layers.
 const MODULES: &str = "
-    error message_id entry draft peer device_list priority_semaphore outages payload
+    error group_id message_id entry draft peer device_list priority_semaphore outages payload
     profile crypto
-    copies omitted_copies device_changes home_changes settings_record conversations repair reader approvals
+    copies omitted_copies device_changes home_changes settings_record conversations repair groups reader approvals
     session options discovery context
     key_fetch pages former_homes outcomes reviews inbox outbox maintenance
     client";

@@ -12,6 +12,9 @@ pub(crate) struct EphemeralMessage {
     sender: String,
     device: String,
     content: Vec<u8>,
+    /// Set if the message is to a group.
+    #[uniffi(default = None)]
+    group: Option<String>,
 }
 
 /// The ephemeral messages that arrive while this exists.
@@ -48,11 +51,12 @@ impl EphemeralStream {
     async fn next_message(&self) -> Result<EphemeralMessage> {
         self.client.get()?;
         let result = self.messages.lock().await.recv().await.ok_or(client::Error::Closed)?;
-        let client::EphemeralMessage { sender, device, content, .. } = result?;
+        let client::EphemeralMessage { sender, device, content, group, .. } = result?;
         Ok(EphemeralMessage {
             sender: sender.to_string(),
             device: device.to_string(),
             content: content.into(),
+            group: group.map(|group| group.to_string()),
         })
     }
 }

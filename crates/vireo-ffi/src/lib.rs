@@ -4,6 +4,7 @@
 mod ephemerals;
 #[cfg(all(target_os = "linux", target_pointer_width = "64"))]
 mod file_locks;
+mod groups;
 mod handle;
 mod messages;
 mod process;
@@ -16,7 +17,7 @@ use std::time::Duration;
 use futures_util::FutureExt;
 use futures_util::future::{BoxFuture, Shared, try_join_all};
 use parking_lot::Mutex;
-use vireo_client::{self as client, Cursor, PushSubscription, Scope};
+use vireo_client::{self as client, ConversationId, Cursor, PushSubscription, Scope};
 
 use crate::ephemerals::EphemeralStream;
 use crate::handle::ClientHandle;
@@ -105,6 +106,11 @@ impl Client {
         Ok(self.0.get()?.last_error().map(|error| error.to_string()))
     }
 
+    /// Ends the long retry delays of a long outage. Call it when the device's network returns.
+    fn retry_now(&self) -> Result<()> {
+        self.0.get().map(|client| client.retry_now())
+    }
+
     /// Sends a message and waits until the home has saved it. With an `idempotency_key`, it is safe
     /// to repeat a call that was cancelled or killed. The other arguments are those of `Draft`.
     #[uniffi::method(default(idempotency_key = None, lifetime = None, is_silent = false))]
@@ -140,7 +146,8 @@ impl Client {
 
     /// Writes `drafts` to the profile's outbox. This process or the next one sends them.
     ///
-    /// Returns the outbox id of each draft, or `None` if its idempotency key conflicts.
+    /// Returns the outbox id of each draft, or `None` if its idempotency key conflicts or this account may
+    /// not send to its group.
     async fn enqueue(&self, drafts: Vec<Draft>) -> Result<Vec<Option<u64>>> {
         self.0
             .run_call(|client| async move {
@@ -155,7 +162,9 @@ impl Client {
     async fn send_ephemeral(&self, recipient: String, content: Vec<u8>) -> Result<()> {
         self.0
             .run_call(|client| async move {
-                Ok(client.send_ephemeral(parse_text(&recipient)?, content).await?)
+                Ok(client
+                    .send_ephemeral(parse_text::<ConversationId>(&recipient)?, content)
+                    .await?)
             })
             .await
     }
@@ -190,8 +199,10 @@ impl Client {
     ) -> Result<Vec<ConversationMessage>> {
         self.0
             .run_call(|client| async move {
-                let (contact, before) =
-                    (parse_text(&contact)?, before.as_deref().map(parse_text).transpose()?);
+                let (contact, before) = (
+                    parse_text::<ConversationId>(&contact)?,
+                    before.as_deref().map(parse_text).transpose()?,
+                );
                 let page = client.read_conversation(contact, before, limit as usize).await?;
                 Ok(page.into_iter().map(ConversationMessage::from).collect())
             })
@@ -223,7 +234,7 @@ impl Client {
     async fn mark_read(&self, contact: String, through: Option<Cursor>) -> Result<()> {
         self.0
             .run_call(|client| async move {
-                Ok(client.mark_read(parse_text(&contact)?, through).await?)
+                Ok(client.mark_read(parse_text::<ConversationId>(&contact)?, through).await?)
             })
             .await
     }

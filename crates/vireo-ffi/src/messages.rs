@@ -21,7 +21,7 @@ impl From<client::OutboxMessage> for OutboxMessage {
     fn from(message: client::OutboxMessage) -> Self {
         Self {
             id: message.id,
-            recipient: message.recipient.to_string(),
+            recipient: client::ConversationId::from(message.recipient).to_string(),
             key: message.key.map(|key| key.to_string()),
             idempotency_key: message.idempotency_key,
             length: message.length as u64,
@@ -39,6 +39,24 @@ pub(crate) enum SentStatus {
     Unknown,
     Refused,
     Unreadable,
+}
+
+/// Returns the status, the reason for an expiry, and the cause of another failure.
+pub(crate) fn convert_status(
+    status: client::SentStatus,
+) -> (SentStatus, Option<ExpiryReason>, Option<String>) {
+    match status {
+        client::SentStatus::Pending => (SentStatus::Pending, None, None),
+        client::SentStatus::Delivered => (SentStatus::Delivered, None, None),
+        client::SentStatus::Unknown => (SentStatus::Unknown, None, None),
+        client::SentStatus::Expired(reason) => (SentStatus::Expired, Some(reason), None),
+        client::SentStatus::Refused(code) => {
+            (SentStatus::Refused, None, Some(code.name().to_owned()))
+        }
+        client::SentStatus::Unreadable(cause) => {
+            (SentStatus::Unreadable, None, Some(cause.to_string()))
+        }
+    }
 }
 
 /// A message that this account has sent or received.
@@ -74,24 +92,10 @@ pub(crate) struct ConversationMessage {
 
 impl From<client::ConversationMessage> for ConversationMessage {
     fn from(message: client::ConversationMessage) -> Self {
-        let (mut reason, mut detail) = (None, None);
-        let status = message.status.map(|status| match status {
-            client::SentStatus::Pending => SentStatus::Pending,
-            client::SentStatus::Delivered => SentStatus::Delivered,
-            client::SentStatus::Unknown => SentStatus::Unknown,
-            client::SentStatus::Expired(cause) => {
-                reason = Some(cause);
-                SentStatus::Expired
-            }
-            client::SentStatus::Refused(code) => {
-                detail = Some(code.name().to_owned());
-                SentStatus::Refused
-            }
-            client::SentStatus::Unreadable(cause) => {
-                detail = Some(cause.to_string());
-                SentStatus::Unreadable
-            }
-        });
+        let (status, reason, detail) = match message.status.map(convert_status) {
+            Some((status, reason, detail)) => (Some(status), reason, detail),
+            None => (None, None, None),
+        };
         Self {
             outbox_id: message.get_outbox_id(),
             id: message.id.to_string(),
@@ -110,7 +114,7 @@ impl From<client::ConversationMessage> for ConversationMessage {
     }
 }
 
-/// The messages exchanged with one account. Silent messages count for neither field.
+/// The messages exchanged with one account or group. Silent messages count for neither field.
 #[derive(uniffi::Record)]
 pub(crate) struct Conversation {
     contact: String,

@@ -4,8 +4,11 @@ use std::fmt::Display;
 use std::str::FromStr;
 use std::time::Duration;
 
-use vireo_client::{self as client, Cursor, ExpiryReason, MessageKey, MessageStatus};
+use vireo_client::{
+    self as client, ConversationId, Cursor, ExpiryReason, MessageKey, MessageStatus,
+};
 
+use crate::groups::GroupChange;
 use crate::messages::SentMessage;
 
 /// A failed call.
@@ -50,8 +53,9 @@ pub enum ExpiryReason {
 /// A message to send.
 #[derive(uniffi::Record)]
 pub(crate) struct Draft {
+    /// An account id or a group id.
     pub recipient: String,
-    /// At most 244 KiB.
+    /// At most 244 KiB, or 16 KiB to a group.
     pub content: Vec<u8>,
     /// Any string. Sending again with it returns the original result and sends nothing.
     #[uniffi(default = None)]
@@ -70,7 +74,7 @@ impl TryFrom<Draft> for client::Draft {
     fn try_from(draft: Draft) -> Result<Self, Error> {
         let Draft { recipient, content, idempotency_key, lifetime, is_silent } = draft;
         Ok(Self {
-            recipient: parse_text(&recipient)?,
+            recipient: parse_text::<ConversationId>(&recipient)?.to_address(),
             content: content.into(),
             idempotency_key,
             lifetime,
@@ -154,6 +158,9 @@ pub(crate) struct Message {
     /// Whether the sender asks for no notification.
     #[uniffi(default = false)]
     is_silent: bool,
+    /// Set if the message is to a group.
+    #[uniffi(default = None)]
+    group: Option<String>,
 }
 
 /// The author's edit of a received message.
@@ -185,6 +192,10 @@ pub(crate) enum EntryKind {
     Deleted,
     Erased,
     HomeChanged,
+    GroupInvitation,
+    GroupChanged,
+    GroupMessagesMissing,
+    GroupMessageRefused,
 }
 
 /// One position of the timeline.
@@ -200,9 +211,9 @@ pub(crate) struct Entry {
     /// The message from this account, for the kinds `Expired` and `Unknown`.
     outcome: Option<Outcome>,
     /// That message's recipient, the linked or sending device, why a message is unreadable or failed, the first
-    /// dropped position, the new home, or the scope of a deletion.
+    /// dropped position, the new home, the scope of a deletion, or the name of an invitation's group.
     detail: Option<String>,
-    /// The sender of the message that the entry concerns. It is unverified for `Unreadable`.
+    /// The sender of the message or the invitation that the entry concerns. It is unverified for `Unreadable`.
     #[uniffi(default = None)]
     sender: Option<String>,
     /// The recipient of a message that has failed or was sent again.
@@ -232,6 +243,12 @@ pub(crate) struct Entry {
     /// What the device in `detail` has sent or edited, for the kind `Sent`.
     #[uniffi(default = [])]
     sent_messages: Vec<SentMessage>,
+    /// The group of a message, an edit, an invitation, a change, or missing or refused messages.
+    #[uniffi(default = None)]
+    group: Option<String>,
+    /// Set for the kind `GroupChanged`.
+    #[uniffi(default = [])]
+    group_changes: Vec<GroupChange>,
 }
 
 impl From<client::Entry> for Entry {
@@ -241,6 +258,8 @@ impl From<client::Entry> for Entry {
             client::EntryKind::Message { sender, key, .. }
             | client::EntryKind::Edited { sender, key, .. }
             | client::EntryKind::Erased { sender, key, .. }
+            | client::EntryKind::GroupMessagesMissing { sender, key, .. }
+            | client::EntryKind::GroupMessageRefused { sender, key, .. }
             | client::EntryKind::Unreadable { claimed_sender: sender, key, .. } => {
                 (Some(sender), None, Some(key))
             }
@@ -254,12 +273,15 @@ impl From<client::Entry> for Entry {
             }
             client::EntryKind::SentMessagesMissing { key, .. } => (None, None, Some(key)),
             client::EntryKind::Resent { recipient, .. } => (None, Some(recipient), None),
+            client::EntryKind::GroupInvitation { inviter, .. } => (Some(inviter), None, None),
             client::EntryKind::Deleted { sender, key, .. } => (Some(sender), None, key),
             _ => (None, None, None),
         };
         let (mut resent_keys, mut sent_messages, mut edit) = (Vec::new(), Vec::new(), None);
         let message_id = entry.kind.get_message_id().map(|id| id.to_string());
         let (mut added_devices, mut removed_devices) = (Vec::new(), Vec::new());
+        let (group, mut group_changes) =
+            (entry.kind.get_group().map(|group| group.to_string()), Vec::new());
         let (kind, detail) = match entry.kind {
             client::EntryKind::Message {
                 sender,
@@ -280,6 +302,7 @@ impl From<client::Entry> for Entry {
                     id: message_id.clone().unwrap_or_default(),
                     expires_at_ms: expires_at.map(|time| time.0),
                     is_silent,
+                    group: group.clone(),
                 });
                 (EntryKind::Message, None)
             }
@@ -334,6 +357,17 @@ impl From<client::Entry> for Entry {
                 (EntryKind::HomeChanged, Some(home.to_string()))
             }
             client::EntryKind::Erased { .. } => (EntryKind::Erased, None),
+            client::EntryKind::GroupInvitation { name, .. } => {
+                (EntryKind::GroupInvitation, Some(name))
+            }
+            client::EntryKind::GroupChanged { changes, .. } => {
+                group_changes.extend(changes.into_iter().map(GroupChange::from));
+                (EntryKind::GroupChanged, None)
+            }
+            client::EntryKind::GroupMessagesMissing { .. } => {
+                (EntryKind::GroupMessagesMissing, None)
+            }
+            client::EntryKind::GroupMessageRefused { .. } => (EntryKind::GroupMessageRefused, None),
             client::EntryKind::Control => (EntryKind::Control, None),
         };
         Self {
@@ -344,7 +378,7 @@ impl From<client::Entry> for Entry {
             outcome,
             detail,
             sender: sender.map(|sender| sender.to_string()),
-            recipient: recipient.map(|recipient| recipient.to_string()),
+            recipient: recipient.map(|recipient| ConversationId::from(recipient).to_string()),
             key: key.map(|key| key.to_string()),
             outbox_id,
             added_devices: added_devices.iter().map(ToString::to_string).collect(),
@@ -353,6 +387,8 @@ impl From<client::Entry> for Entry {
             message_id,
             edit,
             sent_messages,
+            group,
+            group_changes,
         }
     }
 }

@@ -63,6 +63,40 @@ class PackageTest(unittest.IsolatedAsyncioTestCase):
         with self.assertRaises(asyncio.TimeoutError):
             await asyncio.wait_for(anext(vireo.stream_timeline(bob, second.cursor)), 0.1)
 
+    async def test_group_has_invitations_messages_outcomes_and_changes(self) -> None:
+        alice, bob = await self.create_client("alice", 0), await self.create_client("bob", 1)
+        alice_id, bob_id = alice.get_account_id(), bob.get_account_id()
+        alice.retry_now()
+        group = await alice.create_group("team", [bob_id])
+        entries = (e async for e in vireo.stream_timeline(bob) if e.kind != vireo.EntryKind.CONTROL)
+        entry = await anext(entries)
+        self.assertEqual(
+            (entry.kind, entry.group, entry.sender, entry.detail),
+            (vireo.EntryKind.GROUP_INVITATION, group, alice_id, "team"),
+        )
+        with self.assertRaises(vireo.Error.Failed) as context:
+            await bob.send(group, b"early")
+        self.assertEqual(context.exception.code, "not_permitted")
+        await bob.accept_group(group)
+        self.assertEqual((await bob.list_groups())[0].members, [alice_id, bob_id])
+
+        saved = await alice.send(group, b"text")
+        message = (await anext(entries)).message
+        self.assertEqual(message and (message.group, message.content), (group, b"text"))
+        self.assertEqual((await alice.wait_for_outcome(saved.key)).status, vireo.Status.DELIVERED)
+        [outcome] = await alice.list_member_outcomes(saved.message_id or "")
+        self.assertEqual((outcome.account, outcome.status), (bob_id, vireo.SentStatus.DELIVERED))
+        self.assertEqual((await bob.list_conversations())[0].contact, group)
+        self.assertEqual((await bob.read_conversation(group))[0].id, saved.message_id)
+
+        await alice.remove_members(group, [bob_id])
+        kind = vireo.GroupChangeKind.REMOVED
+        self.assertEqual(
+            (await anext(entries)).group_changes,
+            [vireo.GroupChange(author=alice_id, account=bob_id, kind=kind)],
+        )
+        self.assertEqual((await bob.get_group(group)).status, vireo.GroupStatus.REMOVED)
+
     async def test_stream_continues_after_a_timeout(self) -> None:
         alice = await self.create_client("alice", 0)
         timeline = vireo.stream_timeline(alice)

@@ -2,6 +2,7 @@
 
 mod causes;
 mod delivery;
+mod groups;
 mod revisions;
 mod secrecy;
 pub mod tests;
@@ -52,6 +53,7 @@ pub fn check_history(history: &History) -> (Summary, Vec<Violation>) {
     checker.check_delivery(&mut report);
     checker.check_secrecy(&mut report);
     checker.check_revisions(&mut report);
+    checker.check_groups(&mut report);
     (report.summary, report.violations)
 }
 

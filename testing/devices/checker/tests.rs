@@ -2,10 +2,14 @@
 
 use std::time::Duration;
 
-use vireo_client::{Cursor, Entry, EntryKind, ExpiryReason, RepairFailure};
+use vireo_client::{
+    AccountId, Cursor, Entry, EntryKind, ExpiryReason, GroupChange, GroupChangeKind, RepairFailure,
+    SentStatus,
+};
 
 use super::{check_history, get_shown_message};
 use crate::envelopes::StoredEnvelope;
+use crate::groups::{COMMON_GROUP, GUEST_ACCOUNT, GUEST_GROUP, GroupMessage, parse_group_content};
 use crate::history::{DeviceRecord, History, Phase, Run};
 
 /// Asserts that each corruption of the history's last message violates its rule.
@@ -164,6 +168,44 @@ const CORRUPTIONS: &[Corruption] = &[
         envelope.digest.0[0] ^= 1;
         envelope.key.0[15] ^= 1;
     }),
+    ("group message shown once", |target| {
+        let (reader_index, entry) = target.find_group_entry();
+        let kind = entry.kind.clone();
+        target.append_entry(reader_index, kind);
+    }),
+    ("authentic group message", |target| {
+        let EntryKind::Message { group, .. } = &mut target.find_group_entry().1.kind else {
+            unreachable!()
+        };
+        *group = None;
+    }),
+    ("group service resumes", |target| target.find_group_entry().1.kind = EntryKind::Control),
+    ("group message shown or reported", |target| target.add_group_delivery(COMMON_GROUP)),
+    ("new member reads nothing earlier", |target| {
+        target.add_group_delivery(GUEST_GROUP);
+        target.history.groups.addition_issued_at = Some(Duration::MAX);
+    }),
+    ("removed member reads nothing", |target| {
+        target.add_group_delivery(GUEST_GROUP);
+        let History { groups, accounts, runs, .. } = &mut target.history;
+        groups.addition_issued_at = Some(Duration::ZERO);
+        let account = accounts[GUEST_ACCOUNT].id;
+        let changes =
+            vec![GroupChange { author: account, account, kind: GroupChangeKind::Removed }];
+        let (time, entry) = &mut runs[groups.messages.last().unwrap().run_index].entries[0];
+        (*time, entry.kind) =
+            (Duration::ZERO, EntryKind::GroupChanged { group: groups.ids[GUEST_GROUP], changes });
+    }),
+    ("group converges", |target| {
+        let History { groups, runs, devices, .. } = &mut target.history;
+        let message = groups.messages.last_mut().unwrap();
+        message.saved_at = Some(Duration::ZERO);
+        let device = &mut devices[runs[message.run_index].device_index];
+        device.revocation_requested_at = None;
+        let members = &mut device.final_state.as_mut().unwrap().groups.members;
+        members
+            .extend([0, 1].map(|count| (groups.ids[GUEST_GROUP], vec![AccountId([0; 32]); count])));
+    }),
 ];
 
 /// A history, one of its messages, and an active device of the recipient.
@@ -212,6 +254,42 @@ impl Target {
         entry.cursor.position += 1;
         entries.push(entry.clone());
         entry.cursor
+    }
+
+    /// Returns a device and its entry for a message of the last round to the common group.
+    fn find_group_entry(&mut self) -> (usize, &mut Entry) {
+        let History { groups, devices, .. } = &mut self.history;
+        let is_steady = |entry: &&mut Entry| {
+            let EntryKind::Message { content, .. } = &entry.kind else { return false };
+            parse_group_content(content).map(|index| &groups.messages[index]).is_some_and(
+                |message| (message.group_index, message.phase) == (COMMON_GROUP, Phase::Steady),
+            )
+        };
+        let mut devices = devices
+            .iter_mut()
+            .enumerate()
+            .filter(|(_, device)| device.revocation_requested_at.is_none());
+        let entry = devices.find_map(|(index, device)| {
+            Some((index, device.final_state.as_mut()?.entries.iter_mut().find(is_steady)?))
+        });
+        entry.unwrap()
+    }
+
+    /// Adds a saved message that is delivered to the guest, and that no device shows.
+    fn add_group_delivery(&mut self, group_index: usize) {
+        let History { groups, accounts, runs, devices, .. } = &mut self.history;
+        let message = groups.messages.last().unwrap().clone();
+        let state = devices[runs[message.run_index].device_index].final_state.as_mut().unwrap();
+        state.groups.outcomes.push((
+            groups.messages.len(),
+            accounts[GUEST_ACCOUNT].id,
+            SentStatus::Delivered,
+        ));
+        groups.messages.push(GroupMessage {
+            group_index,
+            saved_at: Some(Duration::ZERO),
+            ..message
+        });
     }
 
     /// Replaces the message on every device.

@@ -6,6 +6,7 @@ use vireo_client::{Cursor, Entry, EntryKind};
 
 use super::revisions::is_same_or_erased;
 use super::{Checker, Report, verify_shown_message};
+use crate::groups::parse_group_content;
 use crate::revisions::parse_version;
 
 impl Checker<'_> {
@@ -76,7 +77,7 @@ impl Checker<'_> {
             let EntryKind::Message { sender, device, key, ref content, .. } = entry.kind else {
                 continue;
             };
-            if parse_version(content).is_some() {
+            if parse_version(content).is_some() || parse_group_content(content).is_some() {
                 continue;
             }
             let history = self.history;

@@ -84,6 +84,7 @@ impl Scenario<'_> {
             let delay_ms = *[0, 2, 10, 50, 200, 600].choose(&mut self.random).unwrap();
             self.run_action(action, device_choice % self.devices.len(), choice).await;
             self.run_random_revision().await;
+            self.run_random_group_call().await;
             self.handle_events_for(Duration::from_millis(delay_ms)).await;
         }
     }

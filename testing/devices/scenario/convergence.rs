@@ -9,6 +9,7 @@ use vireo_client::{AccountInfo, Result};
 use super::{Scenario, TIMEOUT};
 use crate::checker::{Summary, Violation, check_history};
 use crate::envelopes::{StoredEnvelope, read_archive, read_timeline};
+use crate::groups::{COMMON_GROUP, GUEST_GROUP};
 use crate::history::Phase;
 use crate::proxy::LinkState;
 use crate::worker::{Command, Origin};
@@ -52,6 +53,11 @@ impl Scenario<'_> {
                         .revised_messages
                         .iter_mut()
                         .for_each(|message| message.is_steady = false);
+                    self.history
+                        .groups
+                        .messages
+                        .iter_mut()
+                        .for_each(|message| message.phase = Phase::Faults);
                 }
             }
         }
@@ -87,6 +93,9 @@ impl Scenario<'_> {
                 let account_index = self.history.devices[device_index].account_index;
                 for recipient_index in (0..accounts.len()).filter(|index| *index != account_index) {
                     self.send_message(device_index, recipient_index, phase).await;
+                }
+                for group_index in [COMMON_GROUP, GUEST_GROUP] {
+                    self.send_group_message(device_index, group_index, phase).await;
                 }
             }
             if phase == Phase::Steady {

@@ -2,6 +2,7 @@
 
 mod actions;
 mod convergence;
+mod groups;
 mod revisions;
 
 use std::collections::BTreeMap;
@@ -20,6 +21,7 @@ use vireo_protocol::SecretKey;
 
 use crate::checker::{Summary, Violation};
 use crate::device::{Device, EventSender};
+use crate::groups::{GroupCall, parse_group_content};
 use crate::history::{
     AccountRecord, DeviceRecord, FinalState, History, MessageRecord, Phase, Run, parse_content,
 };
@@ -42,6 +44,7 @@ pub async fn run_scenario(cluster: &Cluster, seed: u64) -> Outcome {
         federation: Federation::new(cluster.federation().clone(), SessionOptions::default()),
         random: StdRng::seed_from_u64(seed),
         revision_random: StdRng::seed_from_u64(!seed),
+        group_random: StdRng::seed_from_u64(seed | 1 << 62),
         started_at: Instant::now(),
         devices: Vec::new(),
         directory: TempDir::with_prefix("vireo-devices-").unwrap(),
@@ -78,6 +81,7 @@ struct Scenario<'a> {
     federation: Federation,
     random: StdRng,
     revision_random: StdRng,
+    group_random: StdRng,
     started_at: Instant,
     devices: Vec<Device>,
     directory: TempDir,
@@ -109,6 +113,7 @@ impl Scenario<'_> {
             })
             .await?;
         }
+        self.create_groups().await?;
         self.run_actions().await;
         self.check_convergence().await
     }
@@ -276,11 +281,19 @@ impl Scenario<'_> {
                 history.devices[device_index].acknowledgements.push((now, cursor));
                 self.progress.insert(device_index, (cursor, outbox_count));
             }
-            (Some(Event::Inspected { entries, sent, revised }), _) => {
+            (Some(Event::Inspected { entries, sent, revised, groups }), _) => {
                 let plaintexts = find_plaintexts(&self.devices[device_index].read_profile_files());
                 history.devices[device_index].final_state =
-                    Some(FinalState { entries, sent, revised, plaintexts })
+                    Some(FinalState { entries, sent, revised, plaintexts, groups })
             }
+            (Some(Event::GroupCallReturned(call, group)), _) => match (call, group) {
+                (GroupCall::Create(_), Some(group)) => history.groups.ids.push(group),
+                (GroupCall::Send(_, index), Some(_)) => {
+                    history.groups.messages[index].saved_at = Some(now)
+                }
+                (GroupCall::Add(..), Some(_)) => history.groups.is_guest_added = true,
+                (GroupCall::Remove(..), _) | (_, None) => {}
+            },
             (Some(Event::Revised(index, revision, id)), _) => {
                 let message = &mut history.revised_messages[index];
                 message.id = message.id.or(id);
@@ -303,6 +316,12 @@ fn describe_event(event: &Event) -> Option<String> {
     match event {
         Event::Entry(Entry { cursor: Cursor { incarnation, position }, kind, .. }) => {
             Some(match kind {
+                EntryKind::Message { key, content, group: Some(_), .. } => {
+                    format!(
+                        "{incarnation}:{position} group message {:?} {key}",
+                        parse_group_content(content)
+                    )
+                }
                 EntryKind::Message { key, content, .. } => {
                     format!("{incarnation}:{position} Message {:?} {key}", parse_content(content))
                 }
@@ -313,6 +332,7 @@ fn describe_event(event: &Event) -> Option<String> {
         | Event::Accepted(_)
         | Event::Saved(..)
         | Event::Revised(..)
+        | Event::GroupCallReturned(..)
         | Event::Revoked(_)
         | Event::Error { .. }
         | Event::StartFailed => Some(format!("{event:?}")),

@@ -1,5 +1,5 @@
 //! Message ciphertexts: a changed one never panics or yields other content, and later ones decrypt.
-//! A changed notice, copy or ephemeral message never fails the profile.
+//! A changed notice, copy, invitation or ephemeral message never fails the profile.
 #![no_main]
 
 mod edit;
@@ -18,6 +18,7 @@ libfuzzer_sys::fuzz_target!(|input: (bool, Option<u8>, Vec<Edit>)| {
             |bytes| edits.iter().fold(bytes, |bytes: Vec<u8>, edit| apply_edit(&bytes, edit));
         bob.receive_control_message(index.into(), apply_edits);
         bob.receive_ephemeral(apply_edits);
+        bob.receive_group_notice(apply_edits);
     }
     let mut message = alice.seal_message(&bob, "changed");
     for edit in &edits {

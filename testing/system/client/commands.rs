@@ -8,7 +8,7 @@ use crate::support::{BINARY, TestFederation, run_cli};
 
 impl TestFederation {
     /// Runs a command that must succeed with exactly one result.
-    async fn query(&self, profile_name: &str, arguments: &[&str]) -> Value {
+    pub(super) async fn query(&self, profile_name: &str, arguments: &[&str]) -> Value {
         let [line] = self
             .run_user_command(profile_name, arguments)
             .await

@@ -13,6 +13,8 @@ mod devices;
 mod early_copies;
 mod ephemerals;
 mod erasure;
+mod group_failures;
+mod groups;
 mod interruptions;
 mod lost_messages;
 mod messaging;

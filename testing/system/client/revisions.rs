@@ -58,7 +58,7 @@ async fn another_device_of_the_author_edits_and_deletes_for_everyone() {
     for client in &devices {
         wait_for_content(client, id, Some(&large_text)).await;
     }
-    let has_sent_entry = |kind: &EntryKind| matches!(kind, EntryKind::Sent { device, messages } if *device == alice.device() && messages.iter().any(|sent| (sent.id, sent.recipient) == (id, bob.account())));
+    let has_sent_entry = |kind: &EntryKind| matches!(kind, EntryKind::Sent { device, messages } if *device == alice.device() && messages.iter().any(|sent| (sent.id, sent.recipient) == (id, bob.account().into())));
     assert_eq!(
         read_entries(alice_laptop).await.iter().filter(|kind| has_sent_entry(kind)).count(),
         1
@@ -257,12 +257,13 @@ async fn silent_message_wakes_no_device_and_is_not_unread() {
                 .map(|listed| (listed.contact, listed.last_message.content, listed.unread_count)),
         )
     };
-    let expected = [(accounts[1], "second".into(), 0), (accounts[0], "before".into(), 1)];
+    let expected =
+        [(accounts[1].into(), "second".into(), 0), (accounts[0].into(), "before".into(), 1)];
     assert_eq!(list_summaries(&alice).await, expected);
     let bob = federation.open_client("bob").await;
-    assert_eq!(list_summaries(&bob).await, [(alice.account(), "before".into(), 1)]);
+    assert_eq!(list_summaries(&bob).await, [(alice.account().into(), "before".into(), 1)]);
     assert_eq!(read_texts(&bob).await, ["before", "receipt"]);
     bob.mark_read(alice.account(), None).await.unwrap();
     deliver_draft(&alice, Draft::new(accounts[0], "€".repeat(100))).await;
-    assert_eq!(list_summaries(&bob).await, [(alice.account(), "€".repeat(85).into(), 1)]);
+    assert_eq!(list_summaries(&bob).await, [(alice.account().into(), "€".repeat(85).into(), 1)]);
 }

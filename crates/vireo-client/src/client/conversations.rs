@@ -1,16 +1,16 @@
 //! The calls that list, read, edit and delete the messages of conversations.
 
 use bytes::Bytes;
-use vireo_protocol::{AccountId, ApiError, Cursor, ErrorCode, MessageKey};
+use vireo_protocol::{Cursor, MessageKey};
 
 use crate::conversations::deletion::delete_message;
 use crate::conversations::edits::queue_edit;
 use crate::conversations::index::{index_history_page, is_history_indexed};
 use crate::conversations::listing::{list_conversations, store_read_marker};
 use crate::conversations::reading::{Page, load_message};
+use crate::profile::deliveries::has_queued_group_messages;
 use crate::{
-    Client, Conversation, ConversationMessage, Error, MAX_CONTENT_BYTES, MessageId, Result, Saved,
-    Scope,
+    Client, Conversation, ConversationId, ConversationMessage, MessageId, Result, Saved, Scope,
 };
 
 impl Client {
@@ -28,12 +28,13 @@ impl Client {
     /// follows its question. Messages that wait in this device's outbox without a key are the newest.
     pub async fn read_conversation(
         &self,
-        contact: AccountId,
+        contact: impl Into<ConversationId>,
         before: Option<MessageKey>,
         limit: usize,
     ) -> Result<Vec<ConversationMessage>> {
         let own = self.context.to_recipient();
         self.update_conversations().await?;
+        let contact = contact.into().to_address();
         let load =
             move |database: &_| Page::new(database, own, contact, limit).load_messages(before);
         self.context.profile.read(load).await
@@ -53,7 +54,12 @@ impl Client {
 
     /// Marks the messages from `contact` as read on this device: those up to the entry at `through`, or
     /// all stored ones. The contact is not told.
-    pub async fn mark_read(&self, contact: AccountId, through: Option<Cursor>) -> Result<()> {
+    pub async fn mark_read(
+        &self,
+        contact: impl Into<ConversationId>,
+        through: Option<Cursor>,
+    ) -> Result<()> {
+        let contact = contact.into().to_address();
         self.context
             .profile
             .write(move |database| store_read_marker(database, contact, through))
@@ -66,16 +72,19 @@ impl Client {
     /// delivered like a silent message, under the returned key.
     pub async fn edit_message(&self, id: MessageId, content: impl Into<Bytes>) -> Result<Saved> {
         let (own, content) = (self.context.to_recipient(), content.into());
-        ApiError::check_limit("message length", content.len(), MAX_CONTENT_BYTES)?;
+
         self.update_conversations().await?;
-        let row_id =
-            self.context.profile.write(move |database| queue_edit(database, own, id, content));
-        let row_id = row_id.await?;
-        tokio::select! {
-            biased;
-            result = self.wait_for_row(row_id) => Ok(Saved::new(id, result?)),
-            error = self.context.session.wait_for_login_refusal() => Err(error),
+        let (row_id, is_to_group) = self
+            .context
+            .profile
+            .write(move |database| {
+                Ok((queue_edit(database, own, id, content)?, has_queued_group_messages(database)?))
+            })
+            .await?;
+        if is_to_group {
+            self.start_inbox();
         }
+        Ok(Saved::new(id, self.wait_for_saved_row(row_id).await?))
     }
 
     /// Deletes a message and its edits permanently from the devices in `scope`. It is safe to repeat.
@@ -85,28 +94,12 @@ impl Client {
     pub async fn delete_message(&self, id: MessageId, scope: Scope) -> Result<()> {
         let own = self.context.to_recipient();
         self.update_conversations().await?;
-        let row_ids =
+        let delete =
             self.context.profile.erase(move |database| delete_message(database, own, id, scope));
-        for row_id in row_ids.await? {
-            let result = tokio::select! {
-                biased;
-                result = self.wait_for_row(row_id) => result,
-                error = self.context.session.wait_for_login_refusal() => Err(error),
-            };
-            match result {
-                // The outbox repeats the notice under another key.
-                Err(Error::Refused(ApiError {
-                    code:
-                        ErrorCode::StaleIncarnation
-                        | ErrorCode::KeyInFuture
-                        | ErrorCode::KeyOutOfOrder
-                        | ErrorCode::KeyTooOld,
-                    ..
-                })) => {}
-                result => drop(result?),
-            }
+        match delete.await? {
+            Some(row_id) => self.wait_for_saved_row(row_id).await.map(drop),
+            None => Ok(()),
         }
-        Ok(())
     }
 
     /// Stores the outcomes that the outbox holds, indexes the history and erases the expired messages.

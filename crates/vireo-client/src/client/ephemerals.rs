@@ -4,6 +4,7 @@ use std::collections::{HashSet, VecDeque};
 use std::time::Duration;
 
 use bytes::Bytes;
+use futures_util::future::join_all;
 use tokio::sync::broadcast::{self, error::RecvError};
 use tokio::time::{Instant, timeout};
 use vireo_protocol::limits::MAX_CLOCK_SKEW;
@@ -12,7 +13,8 @@ use vireo_protocol::{AccountId, ApiError, Device, DeviceId, Digest, Ephemeral, E
 use crate::crypto::ephemerals::{open_ephemeral, seal_ephemeral};
 use crate::key_fetch::fetch_device_list;
 use crate::profile::device_lists::{load_active_devices, store_device_list};
-use crate::{Client, Error, Result};
+use crate::profile::groups::{GroupStatus, GroupSummary, Member, list_audience};
+use crate::{Client, ConversationId, Error, GroupId, Result};
 
 /// Maximum length of an ephemeral message.
 pub const MAX_EPHEMERAL_BYTES: usize = 4096;
@@ -25,6 +27,8 @@ pub struct EphemeralMessage {
     pub sender: AccountId,
     /// The sending device, verified.
     pub device: DeviceId,
+    /// Set if the message is to a group, of which this device knows the sender as a member.
+    pub group: Option<GroupId>,
     /// The plaintext.
     pub content: Bytes,
 }
@@ -81,13 +85,29 @@ impl EphemeralStream {
                 continue;
             }
             let own = context.to_recipient();
-            let content =
-                context.profile.read(move |database| open_ephemeral(database, own, &message));
-            if let Some(content) =
-                content.await?.filter(|content| content.len() <= MAX_EPHEMERAL_BYTES)
+            let opened = context.profile.read(move |database| {
+                let opened = open_ephemeral(database, own, &message)?;
+                if let Some((Some(group), _)) = opened {
+                    let summary = GroupSummary::load(database, group)?;
+                    if summary.is_none_or(|summary| summary.status == GroupStatus::Removed)
+                        || Member::load(database, group, flow.sender)?
+                            .is_none_or(|member| !member.is_member)
+                    {
+                        return Ok(None);
+                    }
+                }
+                Ok(opened)
+            });
+            if let Some((group, content)) =
+                opened.await?.filter(|(_, content)| content.len() <= MAX_EPHEMERAL_BYTES)
             {
                 self.shown.insert(digest);
-                return Ok(EphemeralMessage { sender: flow.sender, device: flow.device, content });
+                return Ok(EphemeralMessage {
+                    sender: flow.sender,
+                    device: flow.device,
+                    group,
+                    content,
+                });
             }
         }
     }
@@ -97,14 +117,46 @@ impl Client {
     /// Sends `content` to those devices of `recipient` that are connected and read their timeline now.
     ///
     /// It makes one attempt, which fails after 5 s. Success means that the home has forwarded the
-    /// message, which may still be lost or overtaken.
+    /// message, which may still be lost or overtaken. A group of up to 100 members gets one for each, and the call
+    /// fails only if all of those do.
     pub async fn send_ephemeral(
         &self,
-        recipient: AccountId,
+        recipient: impl Into<ConversationId>,
         content: impl Into<Bytes>,
     ) -> Result<()> {
-        let (context, content) = (&self.context, content.into());
+        let content = content.into();
         ApiError::check_limit("ephemeral message length", content.len(), MAX_EPHEMERAL_BYTES)?;
+        let group = match recipient.into() {
+            ConversationId::Account(account) => {
+                return self.forward_ephemeral(account, None, content).await;
+            }
+            ConversationId::Group(group) => group,
+        };
+        self.start_inbox();
+        let own = self.account();
+        let audience = self.context.profile.read(move |database| {
+            let member_count = GroupSummary::load_for_sending(database, group)?.member_count;
+            ApiError::check_limit(
+                "the member count for an ephemeral message",
+                member_count,
+                MAX_EPHEMERAL_MEMBERS,
+            )?;
+            list_audience(database, group, own)
+        });
+        let attempts = audience
+            .await?
+            .into_iter()
+            .map(|(account, _)| self.forward_ephemeral(account, Some(group), content.clone()));
+        join_all(attempts).await.into_iter().reduce(Result::or).unwrap_or(Ok(()))
+    }
+
+    async fn forward_ephemeral(
+        &self,
+        recipient: AccountId,
+        group: Option<GroupId>,
+        content: Bytes,
+    ) -> Result<()> {
+        let context = &self.context;
         let send = async {
             context.session.wait_for_login().await?;
             let devices = self.fetch_recent_devices(recipient).await?;
@@ -112,7 +164,16 @@ impl Client {
                 .get_sender()
                 .ok_or_else(|| Error::Unreachable("the connection was lost".to_owned()))?;
             let seal = move |database: &_| {
-                seal_ephemeral(database, &sender, recipient, &devices, &content)
+                // The member may have been removed during the fetch.
+                if let Some(group) = group
+                    && Member::load(database, group, recipient)?
+                        .is_none_or(|member| member.joined_version.is_none())
+                {
+                    return Err(Error::NotPermitted(format!(
+                        "{recipient} is no longer a member of {group}"
+                    )));
+                }
+                seal_ephemeral(database, &sender, recipient, &devices, group, &content)
             };
             context.session.send_ephemeral(context.profile.read(seal).await?).await
         };
@@ -169,6 +230,8 @@ const SEND_TIMEOUT: Duration = Duration::from_secs(5);
 const DEVICE_LIST_LIFETIME: Duration = Duration::from_secs(60);
 /// The two homes' clocks may differ by `MAX_CLOCK_SKEW`.
 const MAX_AGE: Duration = MAX_CLOCK_SKEW.saturating_add(Duration::from_secs(30));
+/// Each member costs an upload and a signature.
+const MAX_EPHEMERAL_MEMBERS: usize = 100;
 const MAX_QUEUED_MESSAGES: usize = 256;
 const MAX_SHOWN_DIGESTS: usize = 4096;
 

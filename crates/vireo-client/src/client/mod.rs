@@ -8,6 +8,7 @@ mod conversations;
 mod devices;
 pub(crate) mod ephemerals;
 mod first_home;
+mod groups;
 mod key_export;
 pub(crate) mod link;
 mod outcomes;
@@ -40,6 +41,7 @@ use crate::maintenance::tag_keys::load_tag_keys;
 use crate::outbox::{EnqueueRequest, run_outbox};
 use crate::priority_semaphore::PrioritySemaphore;
 use crate::profile::Profile;
+use crate::profile::deliveries::has_queued_group_messages;
 use crate::profile::device_lists::store_device_list;
 use crate::profile::former_homes::store_initial_home;
 use crate::profile::properties::{Identity, Location, Property};
@@ -161,9 +163,9 @@ impl Client {
         let initialize = profile.write(move |database| {
             store_initial_home(database, account, location.home)?;
             initialize_reports(database, account)?;
-            load_tag_keys(database, device)
+            Ok((load_tag_keys(database, device)?, has_queued_group_messages(database)?))
         });
-        let tag_keys = initialize.await?;
+        let (tag_keys, has_group_messages) = initialize.await?;
         let (resolution_sender, resolutions) = mpsc::channel(MAX_QUEUED_RESOLUTIONS);
         let config = DeviceConfig {
             receipt: location.receipt,
@@ -205,7 +207,11 @@ impl Client {
         tasks.spawn(context.clone().run_route_checks());
         tasks.spawn(context.clone().run_tag_key_storage());
         tasks.spawn(context.clone().run_device_records());
-        Ok(Self { context, outbox, inbox: Arc::default(), _tasks: Arc::new(tasks) })
+        let client = Self { context, outbox, inbox: Arc::default(), _tasks: Arc::new(tasks) };
+        if has_group_messages {
+            client.start_inbox();
+        }
+        Ok(client)
     }
 }
 

@@ -14,6 +14,10 @@ use crate::{Client, Result, SentStatus};
 impl Client {
     /// Asks the home for the status of a saved message.
     pub async fn get_status(&self, key: MessageKey) -> Result<MessageStatus> {
+        if self.is_group_message(key).await? {
+            self.context.poll_outcomes().await?;
+            return self.load_group_status(key).await;
+        }
         let status = self.context.session.get_status(key).await?;
         if status.is_resolved() {
             self.context.outcomes.queue_for_storage(key, Outcome::Known(status));
@@ -30,8 +34,14 @@ impl Client {
     }
 
     /// Waits until a saved message is delivered, expired or unknown.
+    ///
+    /// A message to a group is pending until it has an outcome for each member, and then delivered unless it has
+    /// failed for all. [`Self::list_member_outcomes`] has the details.
     pub async fn wait_for_outcome(&self, key: MessageKey) -> Result<MessageStatus> {
         self.context.update_unawaited_count(|_| None);
+        if self.is_group_message(key).await? {
+            return self.wait_for_group_outcome(key).await;
+        }
         let poll = async {
             let now = self.context.session.wait_for_relay_time().await?;
             let (mut poll_count, started_at) = (0, Instant::now());

@@ -6,12 +6,12 @@ use std::time::Duration;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use tokio::sync::oneshot;
-use vireo_protocol::{AccountId, ApiError, MessageKey, MessageStatus};
+use vireo_protocol::{AccountId, MessageKey, MessageStatus};
 
 use crate::outbox::EnqueueRequest;
 use crate::outbox::listing::{cancel_message, list_messages};
 use crate::profile::outbox::{RowId, find_last_queued_row, load_queued_row, load_result};
-use crate::{Client, Draft, Error, MAX_CONTENT_BYTES, MessageId, OutboxMessage, Result, draft};
+use crate::{Client, Draft, Error, GroupId, MessageId, OutboxMessage, Result, draft};
 
 /// The home has saved a message durably.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -38,8 +38,8 @@ pub struct Outgoing {
 }
 
 impl Outgoing {
-    /// Returns the id for [`Client::cancel_message`]; `None` if the draft's idempotency key
-    /// conflicts, so that nothing was queued.
+    /// Returns the id for [`Client::cancel_message`]; `None` if nothing was queued, because the draft's
+    /// idempotency key conflicts or this account may not send to its group.
     pub fn outbox_id(&self) -> Option<u64> {
         self.ids.map(|ids| ids.0)
     }
@@ -62,6 +62,9 @@ impl Client {
     ///
     /// If the call is cancelled or the process is killed, the message may still be sent. With an
     /// idempotency key it is safe to call again.
+    ///
+    /// A message to a group is saved once each member's envelope is, except those that wait in the outbox for the
+    /// keys of an unreachable member. Sending to a group starts storing entries, like [`Self::stream_timeline`].
     pub async fn send(&self, draft: Draft) -> Result<Saved> {
         self.enqueue(vec![draft]).await?.pop().ok_or(Error::Closed)?.wait_until_saved().await
     }
@@ -91,12 +94,15 @@ impl Client {
     /// that opens the profile.
     pub async fn enqueue(&self, drafts: Vec<Draft>) -> Result<Vec<Outgoing>> {
         for draft in &drafts {
-            ApiError::check_limit("message length", draft.content.len(), MAX_CONTENT_BYTES)?;
+            draft::check_content_length(draft.recipient, &draft.content)?;
             if let Some(lifetime) = draft.lifetime.filter(|lifetime| !LIFETIMES.contains(lifetime))
             {
                 let detail = format!("lifetime is {lifetime:?}, expected 1 ms to 100 years");
                 return Err(Error::InvalidArgument(detail));
             }
+        }
+        if drafts.iter().any(|draft| GroupId::from_address(draft.recipient).is_some()) {
+            self.start_inbox();
         }
         let (waiters, results): (_, Vec<_>) = drafts.iter().map(|_| oneshot::channel()).unzip();
         let (committed, commit) = oneshot::channel();
@@ -136,6 +142,15 @@ impl Client {
                     let _ = tokio::time::timeout(interval, stored_results.changed()).await;
                 }
             }
+        }
+    }
+
+    /// Like [`Self::wait_for_row`], and fails if the home refuses this device.
+    pub(super) async fn wait_for_saved_row(&self, id: RowId) -> Result<draft::Saved> {
+        tokio::select! {
+            biased;
+            result = self.wait_for_row(id) => result,
+            error = self.context.session.wait_for_login_refusal() => Err(error),
         }
     }
 

@@ -94,6 +94,8 @@ pub(crate) struct Review {
     pub is_inbox_started: AtomicBool,
     /// Whether the inbox has found the history behind its acknowledgement, before it stored an entry.
     pub is_replaying: AtomicBool,
+    /// Whether a message to a group waits for the inbox to store further entries.
+    pub is_outbox_waiting: AtomicBool,
     pub resend_log: Mutex<ResendLog>,
     /// Held during a review of sent messages, so that a closing client waits for it.
     pub sent_review: Mutex<()>,

@@ -7,6 +7,7 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use rusqlite::Connection;
+use vireo_protocol::limits::MAX_CLOCK_SKEW;
 use vireo_protocol::{AccountId, Timestamp, encode};
 
 use super::index::{KnownMessage, find_message, resolve_target};
@@ -15,11 +16,14 @@ use crate::payload::attributes::Target;
 use crate::payload::notice::Notice;
 use crate::peer::{Peer, Recipient};
 use crate::profile::attributes::list_edits;
-use crate::profile::outbox::{Job, RowId, queue_job};
+use crate::profile::deliveries::GroupMessage;
+use crate::profile::groups::list_audience_since;
+use crate::profile::outbox::{Job, RowId, cancel_row, queue_job};
+use crate::profile::parent_rows::queue_child_rows;
 use crate::profile::sent::{SentRecord, erase_deleted_records};
 use crate::profile::sql::{Encoded, Statements};
 use crate::profile::stored_entry::Stored;
-use crate::{Entry, EntryKind, Error, MessageId, Result};
+use crate::{Entry, EntryKind, Error, GroupId, MessageId, Result};
 
 /// The devices from which a message is deleted.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -40,18 +44,21 @@ pub(crate) enum Reach {
     BothAccounts,
 }
 
-/// Erases the message `id`, and returns the outbox rows of the notices for other devices.
+/// Erases the message `id`, and returns the outbox row of the notices for other devices, if it has any.
 pub(crate) fn delete_message(
     database: &Connection,
     own: Recipient,
     id: MessageId,
     scope: Scope,
-) -> Result<Vec<RowId>> {
+) -> Result<Option<RowId>> {
     let KnownMessage { author, target, recipient } = find_message(database, own.account, id)?;
     let (reach, mut accounts) = match (scope, recipient) {
         (Scope::Device, _) => (Reach::OwnAccount, Vec::new()),
         (Scope::Account, _) => (Reach::OwnAccount, vec![own.account]),
-        (Scope::Everyone, Some(recipient)) => (Reach::BothAccounts, vec![recipient, own.account]),
+        (Scope::Everyone, Some(recipient)) => (
+            Reach::BothAccounts,
+            [list_readers(database, recipient, target)?, vec![own.account]].concat(),
+        ),
         (Scope::Everyone, None) => {
             let detail = match author == own.account {
                 true => format!("this device has never had {id}, and does not know its recipient"),
@@ -61,10 +68,31 @@ pub(crate) fn delete_message(
         }
     };
     erase_message(database, own, author, target, reach)?;
+    accounts.sort();
     accounts.dedup();
+    if accounts.is_empty() {
+        return Ok(None);
+    }
     let is_for_everyone = scope == Scope::Everyone;
     let job = Job::Notice(Notice::Deleted { author, target, is_for_everyone });
-    accounts.into_iter().map(|account| queue_job(database, account, &job, &[])).collect()
+    let queue_notices = || {
+        accounts
+            .into_iter()
+            .try_for_each(|account| queue_job(database, account, &job, &[]).map(drop))
+    };
+    Ok(Some(queue_child_rows(database, queue_notices)?.0))
+}
+
+/// Lists the accounts that may have the message `target` to `recipient`.
+fn list_readers(
+    database: &Connection,
+    recipient: AccountId,
+    target: Target,
+) -> Result<Vec<AccountId>> {
+    let Some(group) = GroupId::from_address(recipient) else { return Ok(vec![recipient]) };
+    let sent_at =
+        target.key.map_or(Timestamp(i64::MAX as u64), |key| key.timestamp() - MAX_CLOCK_SKEW);
+    list_audience_since(database, group, sent_at)
 }
 
 /// Returns the id under which the profile had the message.
@@ -151,6 +179,14 @@ fn erase_sent_messages(
     ids: &[HeaderId],
     reach: Reach,
 ) -> Result<()> {
+    let mut ids = ids.to_vec();
+    for id in ids.clone().into_iter().filter(|_| reach == Reach::BothAccounts) {
+        if let Some(message) = GroupMessage::load(database, id)? {
+            let outcomes = message.list_outcomes(database)?;
+            ids.extend(outcomes.iter().map(|outcome| id.toggle_member(outcome.account)));
+        }
+    }
+    let ids = &ids[..];
     for id in ids {
         database.execute_cached("UPDATE sent SET is_deleted = 1 WHERE message_id = ?", [id.0])?;
         if reach == Reach::BothAccounts {
@@ -200,12 +236,6 @@ fn erase_queued_jobs(database: &Connection, account: AccountId, ids: &[HeaderId]
         }
     }
     Ok(())
-}
-
-/// Keeps the row's idempotency key, so that a repeated call does not send the message after all.
-fn cancel_row(database: &Connection, row_id: RowId) -> Result<()> {
-    database.execute_cached("DELETE FROM outbox_queued WHERE id = ?", [row_id])?;
-    database.execute_cached("UPDATE outbox SET finished_at = 0 WHERE id = ?", [row_id]).map(drop)
 }
 
 /// As long as the id of a shown message is kept.

@@ -6,12 +6,14 @@ use rusqlite::Connection;
 use super::deletion::is_deleted;
 use super::index::{KnownMessage, find_message};
 use super::reading::load_message;
+use crate::draft::check_content_length;
 use crate::message_id::HeaderId;
 use crate::payload::attributes::{Attributes, Edit, Expiry};
 use crate::peer::Recipient;
 use crate::profile::attributes::{list_edits, load_attributes, store_attributes};
+use crate::profile::groups::GroupSummary;
 use crate::profile::outbox::{RowId, insert_draft_with_id};
-use crate::{Draft, Error, MessageId, Result};
+use crate::{Draft, Error, GroupId, MessageId, Result};
 
 pub(crate) fn queue_edit(
     database: &Connection,
@@ -23,6 +25,10 @@ pub(crate) fn queue_edit(
     let Some(recipient) = recipient else {
         return Err(Error::InvalidArgument(format!("only its author {author} can edit {id}")));
     };
+    check_content_length(recipient, &content)?;
+    if let Some(group) = GroupId::from_address(recipient) {
+        GroupSummary::load_for_sending(database, group)?;
+    }
     let message = load_message(database, own, id)?;
     let (Some(message), false) = (message, is_deleted(database, author, target.id)?) else {
         return Err(Error::InvalidArgument(format!("message {id} has been deleted")));

@@ -9,7 +9,7 @@ use crate::payload::attributes::Target;
 use crate::profile::attributes::load_attributes;
 use crate::profile::history::{load_entries, raise_cursors};
 use crate::profile::sql::{Encoded, Statements};
-use crate::{Entry, EntryKind, Error, MessageId, Result};
+use crate::{Entry, EntryKind, Error, GroupId, MessageId, Result};
 
 /// A message that the profile has, or has deleted.
 #[derive(Clone, Copy)]
@@ -52,7 +52,7 @@ pub(crate) fn resolve_target(
     target: Target,
 ) -> Result<HeaderId> {
     index_history(database)?;
-    let sql = "SELECT message_id FROM history_senders WHERE sender = ?1 AND key = ?2 AND revision = 0
+    let sql = "SELECT message_id FROM history_senders WHERE conversation = ?1 AND key = ?2 AND revision = 0
                AND (message_id = ?2 OR ?3 = ?2)
                UNION ALL SELECT message_id FROM deleted_messages WHERE message_id = ?2 AND author = ?1";
     let parameters = (author.0, target.key.map(|key| key.0), target.id.0);
@@ -80,18 +80,28 @@ pub(crate) fn index_history_page(database: &Connection) -> Result<bool> {
     let mut entries = load_entries(database, Cursor { incarnation, position })?;
     entries.retain(|entry| entry.cursor.incarnation == incarnation);
     for Entry { cursor, kind, .. } in &entries {
-        let (sender, key, id, revision, is_silent) = match *kind {
-            EntryKind::Message { sender, key, id, is_silent, .. } => {
-                (sender, key, id, 0, is_silent)
+        let (sender, key, id, revision, is_silent, group) = match *kind {
+            EntryKind::Message { sender, key, id, is_silent, group, .. } => {
+                (sender, key, id, 0, is_silent, group)
             }
-            EntryKind::Edited { sender, key, id, revision, .. } => {
-                (sender, key, id, revision, true)
+            EntryKind::Edited { sender, key, id, revision, group, .. } => {
+                (sender, key, id, revision, true, group)
             }
             _ => continue,
         };
+        let conversation = group.map_or(sender, GroupId::to_address);
         database.execute_cached(
-            "REPLACE INTO history_senders VALUES (?, ?, ?, ?, ?, ?, ?)",
-            (incarnation, cursor.position, sender.0, key.0, id.header_id.0, revision, is_silent),
+            "REPLACE INTO history_senders VALUES (?, ?, ?, ?, ?, ?, ?, ?)",
+            (
+                incarnation,
+                cursor.position,
+                sender.0,
+                key.0,
+                id.header_id.0,
+                revision,
+                is_silent,
+                conversation.0,
+            ),
         )?;
     }
     let position = entries.last().map_or(last_position, |entry| entry.cursor.position);

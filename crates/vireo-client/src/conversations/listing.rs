@@ -9,14 +9,14 @@ use super::reading::Page;
 use crate::peer::Recipient;
 use crate::profile::history::load_cursor;
 use crate::profile::sql::Statements;
-use crate::{ConversationMessage, Result};
+use crate::{ConversationId, ConversationMessage, Result};
 
-/// The messages exchanged with one account. Silent messages count for neither field.
+/// The messages exchanged with one account or group. Silent messages count for neither field.
 #[derive(Clone, Debug, PartialEq, Eq)]
 #[non_exhaustive]
 pub struct Conversation {
-    /// The other account.
-    pub contact: AccountId,
+    /// The other account, or the group.
+    pub contact: ConversationId,
     /// The newest message, with up to 256 bytes of its content. A text ends with a whole character.
     pub last_message: ConversationMessage,
     /// The received messages after the cursor of the last `mark_read`.
@@ -30,7 +30,7 @@ pub(crate) fn list_conversations(
     let mut contacts = BTreeSet::new();
     // One index seek for each contact, however many messages it has.
     for sql in [
-        "SELECT sender FROM history_senders WHERE sender > ? AND revision = 0 ORDER BY 1 LIMIT 1",
+        "SELECT conversation FROM history_senders WHERE conversation > ? AND revision = 0 ORDER BY 1 LIMIT 1",
         "SELECT recipient FROM sent WHERE recipient > ? ORDER BY 1 LIMIT 1",
         "SELECT recipient FROM outbox_queued WHERE recipient > ? ORDER BY 1 LIMIT 1",
     ] {
@@ -51,7 +51,11 @@ pub(crate) fn list_conversations(
             last_message.content = last_message.content[..length].to_vec().into();
             let unread_count =
                 if contact == own.account { 0 } else { count_unread(database, contact)? };
-            conversations.push(Conversation { contact, last_message, unread_count });
+            conversations.push(Conversation {
+                contact: contact.into(),
+                last_message,
+                unread_count,
+            });
         }
     }
     conversations.sort_by_key(|conversation| std::cmp::Reverse(conversation.last_message.key));
@@ -79,7 +83,7 @@ fn count_unread(database: &Connection, contact: AccountId) -> Result<u64> {
     let (incarnation, position): (u64, u64) =
         database.query_rows(sql, [contact.0])?.pop().unwrap_or_default();
     let sql = "SELECT count(*) FROM history_senders INDEXED BY history_senders_unsilent
-               WHERE sender = ? AND revision = 0 AND NOT is_silent AND (incarnation, position) > (?, ?)";
+               WHERE conversation = ? AND revision = 0 AND NOT is_silent AND (incarnation, position) > (?, ?)";
     Ok(database
         .prepare_cached(sql)?
         .query_row((contact.0, incarnation, position), |row| row.get(0))?)

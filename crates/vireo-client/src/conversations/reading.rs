@@ -127,12 +127,12 @@ impl<'a> Page<'a> {
     fn load_queued_messages(&mut self, before_id: u64) -> Result<()> {
         let Self { database, own, contact, .. } = *self;
         let sql = "SELECT key FROM sent WHERE recipient = ?1 UNION ALL
-                   SELECT key FROM history_senders WHERE sender = ?1 AND revision = 0 ORDER BY 1 DESC LIMIT 1";
+                   SELECT key FROM history_senders WHERE conversation = ?1 AND revision = 0 ORDER BY 1 DESC LIMIT 1";
         let newest_key: MessageKey = database.query_value(sql, [contact.0])?.unwrap_or_default();
         // A message that is queued for a second attempt is listed under its first key.
         let mut statement = database.prepare_cached(
             "SELECT id, queued_at, content, message_id FROM outbox_queued CROSS JOIN outbox USING (id)
-             WHERE recipient = ?1 AND id < ?2 AND job IS NULL AND ?1 != ?3
+             WHERE recipient = ?1 AND id < ?2 AND job IS NULL AND parent_id IS NULL AND ?1 != ?3
              AND NOT EXISTS (SELECT 1 FROM sent WHERE message_id = outbox_queued.message_id)
              ORDER BY id DESC",
         )?;
@@ -164,7 +164,7 @@ impl<'a> Page<'a> {
              AND coalesce(outbox_id < ?4, 1)
              UNION ALL
              SELECT key, entry, NULL, NULL, NULL, NULL FROM history_senders CROSS JOIN history
-             USING (incarnation, position) WHERE sender = ?1 AND key < ?2 AND revision = 0
+             USING (incarnation, position) WHERE conversation = ?1 AND key < ?2 AND revision = 0
              ORDER BY 1 DESC",
         )?;
         let mut rows = statement.query((contact.0, before.0, own.account.0, before_id))?;
@@ -181,7 +181,7 @@ impl<'a> Page<'a> {
 }
 
 fn convert_entry(database: &Connection, entry: Entry) -> Result<Option<ConversationMessage>> {
-    let EntryKind::Message { sender, device, key, mut content, id, expires_at, is_silent } =
+    let EntryKind::Message { sender, device, key, mut content, id, expires_at, is_silent, .. } =
         entry.kind
     else {
         return Ok(None);

@@ -7,26 +7,21 @@ use bytes::Bytes;
 use rusqlite::Connection;
 use serde::{Deserialize, Serialize};
 use vireo_protocol::{
-    AccountId, Blob, Device, DeviceList, Digest, EncryptionKey, Ephemeral, FlowId, Signed, Verify,
-    decode, encode,
+    AccountId, Blob, Device, DeviceList, Ephemeral, FlowId, Signed, Verify, decode, encode,
 };
-use vodozemac::{Curve25519PublicKey, Curve25519SecretKey};
 
-use super::cipher::{decrypt_once, encrypt_once};
-use super::identity_keys::load_secrets;
+use super::sealed_box::{open_box, seal_box};
 use super::sealer::Sender;
-use crate::Result;
-use crate::payload::{DevicePrefix, get_device_prefix};
+use crate::payload::group::SealedBox;
 use crate::peer::Recipient;
 use crate::profile::device_lists::{is_device_revoked, load_own_device_list};
+use crate::{GroupId, Result};
 
 #[derive(Serialize, Deserialize)]
 struct EphemeralPayload {
     sender_devices: Signed<DeviceList>,
-    /// The public half of a key that is used for this message alone.
-    public_key: EncryptionKey,
-    wrapped_keys: Vec<(DevicePrefix, Blob)>,
-    ciphertext: Blob,
+    /// Holds the group, if the message is to one, and the content.
+    sealed: SealedBox,
 }
 
 pub(crate) fn seal_ephemeral(
@@ -34,20 +29,13 @@ pub(crate) fn seal_ephemeral(
     sender: &Sender,
     recipient: AccountId,
     devices: &[Device],
+    group: Option<GroupId>,
     content: &[u8],
 ) -> Result<Signed<Ephemeral>> {
     let flow = FlowId { sender: sender.account, device: sender.device_key.to_id(), recipient };
-    let (secret, content_key) = (Curve25519SecretKey::new(), rand::random::<[u8; 32]>());
-    let public_key = EncryptionKey(Curve25519PublicKey::from(&secret).to_bytes());
-    let wrap_key = |device: &Device| {
-        let key = derive_wrapping_key(&secret, device.encryption_key, public_key)?;
-        Some((get_device_prefix(device.id), encrypt_once(&key, &[], &content_key).into()))
-    };
     let payload = EphemeralPayload {
         sender_devices: load_own_device_list(database, sender.account)?,
-        public_key,
-        wrapped_keys: devices.iter().filter_map(wrap_key).collect(),
-        ciphertext: encrypt_once(&content_key, &encode(&(flow, sender.now)), content).into(),
+        sealed: seal_box(devices, &encode(&(flow, sender.now)), &encode(&(group, content))),
     };
     let message = Ephemeral { flow, sent_at: sender.now, ciphertext: encode(&payload).into() };
     Ok(sender.device_key.sign(sender.federation, message))
@@ -58,7 +46,7 @@ pub(crate) fn open_ephemeral(
     database: &Connection,
     own: Recipient,
     message: &Signed<Ephemeral>,
-) -> Result<Option<Bytes>> {
+) -> Result<Option<(Option<GroupId>, Bytes)>> {
     let FlowId { sender, device, recipient } = message.flow;
     let Ok(payload) = decode::<EphemeralPayload>(&message.ciphertext) else { return Ok(None) };
     let list = &payload.sender_devices;
@@ -68,30 +56,13 @@ pub(crate) fn open_ephemeral(
         && !is_device_revoked(database, sender, device)?
         && message.verify(own.federation).is_ok()
         && list.verify(own.federation).is_ok();
-    let mut wrapped_keys = payload.wrapped_keys.iter();
-    let wrapped = wrapped_keys.find(|(prefix, _)| *prefix == get_device_prefix(own.device));
-    let Some((_, wrapped)) = wrapped.filter(|_| is_authentic) else { return Ok(None) };
-    let decrypt_content = |secret: [u8; 32]| {
-        let key = derive_wrapping_key(
-            &Curve25519SecretKey::from_slice(&secret),
-            payload.public_key,
-            payload.public_key,
-        )?;
-        let content_key = decrypt_once(&key, &[], wrapped)?.try_into().ok()?;
-        decrypt_once(&content_key, &encode(&(message.flow, message.sent_at)), &payload.ciphertext)
-    };
-    Ok(load_secrets(database, own.device)?.into_iter().find_map(decrypt_content).map(Bytes::from))
-}
-
-/// Returns `None` for a `peer_key` of small order. Two devices with one identity key get the same key, under
-/// which they also get the same plaintext.
-fn derive_wrapping_key(
-    secret: &Curve25519SecretKey,
-    peer_key: EncryptionKey,
-    message_key: EncryptionKey,
-) -> Option<[u8; 32]> {
-    let shared = secret.diffie_hellman(&peer_key.0.into())?;
-    Some(Digest::compute(&[b"vireo/ephemeral-key/1", shared.as_bytes(), &message_key.0]).0)
+    if !is_authentic {
+        return Ok(None);
+    }
+    let associated_data = encode(&(message.flow, message.sent_at));
+    let plaintext = open_box(database, own.device, &associated_data, &payload.sealed)?;
+    let fields = plaintext.and_then(|plaintext| decode::<(_, Blob)>(&plaintext).ok());
+    Ok(fields.map(|(group, content)| (group, content.to_vec().into())))
 }
 
 #[cfg(test)]
@@ -111,13 +82,14 @@ mod tests {
             &alice.to_sender(),
             bob.identity.account,
             &devices,
+            None,
             b"typing",
         )
         .unwrap();
         let open = |device: &TestDevice, message: &_| {
             open_ephemeral(&device.database, device.to_recipient(), message).unwrap()
         };
-        assert_eq!(open(&bob, &message), Some("typing".into()));
+        assert_eq!(open(&bob, &message), Some((None, "typing".into())));
         assert_eq!(open(&TestDevice::new_unlisted(bob.account_key.clone()), &message), None);
 
         bob.receive_ephemeral(|ciphertext| ciphertext[1..].to_vec());
@@ -150,9 +122,15 @@ mod tests {
         .unwrap();
         let impostor =
             Sender { account: alice.identity.account, now: Timestamp(1), ..mallory.to_sender() };
-        let forged =
-            seal_ephemeral(&mallory.database, &impostor, bob.identity.account, &devices, b"forged")
-                .unwrap();
+        let forged = seal_ephemeral(
+            &mallory.database,
+            &impostor,
+            bob.identity.account,
+            &devices,
+            None,
+            b"forged",
+        )
+        .unwrap();
         assert_eq!(open(&bob, &forged), None);
 
         let devices = vec![

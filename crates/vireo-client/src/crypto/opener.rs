@@ -9,10 +9,12 @@ use vireo_protocol::{
     Verify, decode, encode,
 };
 
+use super::chains::{decrypt_label, encode_shared_context, unwrap_chain_key};
 use super::cipher::decrypt_once;
 use super::fallback::{replace_stored_key, update_stored_key};
 use super::prekeys::SuspectPrekeys;
 use super::ratchets::Ratchets;
+use crate::payload::group::{BodyKind, GroupLabel};
 use crate::payload::{Header, Payload, Purpose};
 use crate::peer::{Peer, Recipient};
 use crate::profile::device_lists::{load_device_list, store_device_list};
@@ -83,7 +85,7 @@ impl<'a> Opener<'a> {
     /// Decrypts a message out of timeline order.
     pub fn decrypt_message(&mut self, message: &Message) -> Result<Bytes, OpenError> {
         let (payload, identity_key) = self.authenticate_sender(message)?;
-        self.decrypt_content(message, &payload, identity_key)
+        Ok(self.decrypt_content(message, &payload, identity_key)?.0)
     }
 
     pub fn store_changes(self) -> Result<()> {
@@ -142,12 +144,52 @@ impl<'a> Opener<'a> {
         Ok((payload, listed.encryption_key))
     }
 
+    /// Also returns the label of a message to a group.
     pub fn decrypt_content(
         &mut self,
         message: &Message,
         payload: &Payload,
         identity_key: EncryptionKey,
-    ) -> Result<Bytes, OpenError> {
+    ) -> Result<(Bytes, Option<GroupLabel>), OpenError> {
+        let peer = Peer { account: message.flow.sender, device: message.flow.device };
+        let group = payload.decode_group_header().filter(|_| payload.purpose == Purpose::Message);
+        let body = group.as_ref().map_or(&BodyKind::Single, |group| &group.body);
+        let (content_key, chain_group) = match body {
+            BodyKind::Chain { id, wrapped_key } => {
+                unwrap_chain_key(self.database, peer, *id, wrapped_key, self.ratchets.now)?
+                    .map(|(key, group)| (key, Some(group)))
+                    .map_err(OpenError::Unreadable)?
+            }
+            BodyKind::Single | BodyKind::Shared => {
+                (self.unwrap_key(peer, payload, identity_key)?, None)
+            }
+        };
+        let associated_data = match (body, payload.decode_header()) {
+            (BodyKind::Single, _) | (_, None) => encode(&(message.flow, message.key)),
+            (_, Some(header)) => encode_shared_context(peer.account, peer.device, header.id),
+        };
+        let decrypt = |key: [u8; 32]| {
+            let content = decrypt_once(&key, &associated_data, &payload.ciphertext)?;
+            let label = match &group {
+                // A chain serves one group, whose removals end it.
+                Some(group) => Some(
+                    decrypt_label(&key, &group.label)
+                        .filter(|label| chain_group.is_none_or(|id| id == label.group))?,
+                ),
+                None => None,
+            };
+            Some((content.into(), label))
+        };
+        let content = content_key.try_into().ok().and_then(decrypt);
+        content.ok_or_else(|| create_unreadable_error("the content does not match its key"))
+    }
+
+    fn unwrap_key(
+        &mut self,
+        peer: Peer,
+        payload: &Payload,
+        identity_key: EncryptionKey,
+    ) -> Result<Vec<u8>, OpenError> {
         let find_key = |owner| payload.wrapped_keys.iter().find(|wrapped| wrapped.device == owner);
         let wrapped = self.owners.iter().copied().find_map(find_key);
         let wrapped = wrapped.ok_or_else(|| {
@@ -156,19 +198,12 @@ impl<'a> Opener<'a> {
                  of the device list",
             )
         })?;
-        let peer = Peer { account: message.flow.sender, device: message.flow.device };
         let is_transient = payload.is_transient_session(wrapped.session_tag);
         let content_key = self.ratchets.unwrap_key(peer, identity_key, wrapped, is_transient)?;
         if content_key.is_err() && wrapped.device == self.recipient.device {
             self.diverged_peers.insert(peer);
         }
-        let content_key = content_key.map_err(OpenError::Unreadable)?;
-        let associated_data = encode(&(message.flow, message.key));
-        <[u8; 32]>::try_from(content_key)
-            .ok()
-            .and_then(|key| decrypt_once(&key, &associated_data, &payload.ciphertext))
-            .map(Bytes::from)
-            .ok_or_else(|| create_unreadable_error("the content does not match its key"))
+        content_key.map_err(OpenError::Unreadable)
     }
 }
 

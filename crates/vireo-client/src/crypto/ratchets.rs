@@ -44,7 +44,7 @@ pub(super) struct Ratchets<'a> {
 /// A profile cannot know whether it is a restored backup, whose sending chains have already been
 /// continued. A run therefore sends only on chains whose ratchet key it has generated itself.
 pub(crate) struct Run {
-    id: i64,
+    pub(super) id: i64,
     /// The peers with which this run has recently started a session.
     peers: Cache<Peer, ()>,
 }

@@ -6,26 +6,30 @@ use std::sync::Arc;
 use rusqlite::Connection;
 use vireo_protocol::limits::MAX_PROOF_LENGTH;
 use vireo_protocol::{
-    AccountId, Device, DeviceList, EncryptionKey, Envelope, FederationId, FlowId, Message,
-    MessageKey, Prekey, SecretKey, Signed, Timestamp, encode,
+    AccountId, Blob, Device, DeviceList, EncryptionKey, Envelope, FederationId, FlowId, Message,
+    MessageKey, Prekey, SecretKey, Signed, SubmitMany, Timestamp, encode,
 };
 
+use super::chains::{OutboundChain, encode_shared_context, encrypt_label};
 use super::cipher::encrypt_once;
 use super::fallback::{StoredKey, clear_session_request, load_stored_key, replace_stored_key};
 use super::identity_keys::find_listed_secret;
 use super::lookahead::ContentKey;
 use super::prekeys::load_published_prekeys;
 use super::ratchets::{Ratchets, Run};
+use super::shared_bodies::split_ciphertexts;
 use crate::Result;
 use crate::message_id::HeaderId;
+use crate::payload::group::{BodyKind, GroupHeader, GroupLabel};
 use crate::payload::notice::Notice;
-use crate::payload::repetition_keys::generate_repetition_key;
-use crate::payload::{Extension, Header, Payload, Purpose, RepairToken};
+use crate::payload::repetition_keys::{generate_group_key, generate_repetition_key};
+use crate::payload::{Extension, Header, Payload, Purpose, RepairToken, WrappedKey};
 use crate::peer::Peer;
 use crate::profile::device_lists::load_own_device_list;
 use crate::profile::outbox::{RowId, store_envelope};
 use crate::profile::properties::Property;
 use crate::profile::sql::Statements;
+use crate::profile::uploads::store_upload;
 
 /// The sending device while it is logged in.
 pub(crate) struct Sender {
@@ -63,6 +67,24 @@ impl From<Purpose> for Label {
     }
 }
 
+/// One member's outbox row of a message to a group.
+pub(crate) struct Delivery {
+    pub row_id: RowId,
+    pub account: AccountId,
+    /// Those that get an Olm message.
+    pub devices: Vec<Device>,
+}
+
+/// What the envelopes of one ciphertext have in common.
+struct Body {
+    purpose: Purpose,
+    is_silent: bool,
+    content_key: ContentKey,
+    extensions: Vec<WrappedKey>,
+    header: Header,
+    ciphertext: Blob,
+}
+
 pub(crate) struct Sealer<'a> {
     database: &'a Connection,
     sender: &'a Sender,
@@ -78,6 +100,7 @@ pub(crate) struct Sealer<'a> {
     flow_keys: HashMap<AccountId, MessageKey>,
     /// For the next envelope.
     extensions: Vec<Extension>,
+    group_label: Option<GroupLabel>,
     /// The keys of the next messages, which other threads are wrapping.
     content_keys: std::vec::IntoIter<ContentKey>,
     row_ids: Vec<RowId>,
@@ -101,6 +124,7 @@ impl<'a> Sealer<'a> {
             requesting_peers: Vec::new(),
             flow_keys: HashMap::new(),
             extensions: Vec::new(),
+            group_label: None,
             content_keys: Default::default(),
             row_ids: Vec::new(),
             messages: Vec::new(),
@@ -231,22 +255,145 @@ impl<'a> Sealer<'a> {
         label: impl Into<Label>,
         content: &[u8],
     ) -> Result<MessageKey> {
-        let Label { purpose, id: message_id, original_key, has_token, is_repetition } =
-            label.into();
-        let key = self.reserved_keys.pop().unwrap_or_else(|| match is_repetition {
+        let label: Label = label.into();
+        let key = self.reserved_keys.pop().unwrap_or_else(|| match label.is_repetition {
             true => generate_repetition_key(self.last_key, self.sender.now),
             false => MessageKey::generate_after(self.last_key, self.sender.now),
         });
         self.raise_last_key(key);
-        let flow = FlowId {
-            sender: self.sender.account,
-            device: self.sender.device_key.to_id(),
-            recipient,
-        };
+        let flow = self.get_flow(recipient);
         let content_key = self.content_keys.next().unwrap_or_else(rand::random);
+        if let Some(group_label) = self.group_label.take() {
+            let label = encrypt_label(&content_key, &group_label);
+            self.add_extension(Extension::Group(GroupHeader { body: BodyKind::Single, label }));
+        }
+        // An empty notice without another one only carries receipts, or a change of a group.
+        let is_silent = match label.purpose {
+            Purpose::Notice => {
+                content == encode(&Notice::EMPTY)
+                    && !self
+                        .extensions
+                        .iter()
+                        .any(|extension| matches!(extension, Extension::Notice(_)))
+            }
+            _ => self.has_silent_attributes(),
+        };
+        let ciphertext = match label.purpose {
+            Purpose::Notice => content.to_vec().into(),
+            _ => encrypt_once(&content_key, &encode(&(flow, key)), content).into(),
+        };
+        let body = self.take_body(label, content_key, ciphertext, is_silent);
+        let ciphertext = self.encode_payload(recipient, devices, &body)?.into();
+        self.flow_keys.insert(recipient, key);
+        self.row_ids.push(id);
+        self.messages.push(Message { flow, key, ciphertext });
+        if self.messages.len() == 1 << MAX_PROOF_LENGTH {
+            self.store_envelopes()?;
+        }
+        Ok(key)
+    }
+
+    /// Makes the next envelope of [`Self::encrypt_row`] one of a message to a group.
+    pub fn set_group_label(&mut self, label: GroupLabel) {
+        self.group_label = Some(label);
+    }
+
+    /// Returns the key of a new message to a group, which precedes those of its deliveries.
+    pub fn reserve_group_key(&mut self) -> Result<MessageKey> {
+        self.last_key = generate_group_key(self.last_key, self.sender.now);
+        self.last_key.store(self.database).map(|()| self.last_key)
+    }
+
+    /// Encrypts the message `id` once for all `deliveries`, and returns the key of each. Its content key is
+    /// wrapped by `chain`, or else for the devices of each delivery.
+    pub fn encrypt_shared_body(
+        &mut self,
+        deliveries: &[Delivery],
+        id: HeaderId,
+        group_label: &GroupLabel,
+        chain: Option<&mut OutboundChain>,
+        content: &[u8],
+    ) -> Result<Vec<MessageKey>> {
+        let Sender { federation, account, ref device_key, incarnation, now, .. } = *self.sender;
+        let (content_key, is_silent) = (rand::random(), self.has_silent_attributes());
+        let body = chain.map_or(BodyKind::Shared, |chain| chain.wrap_key(&content_key));
+        let label = encrypt_label(&content_key, group_label);
+        self.add_extension(Extension::Group(GroupHeader { body, label }));
+        let associated_data = encode_shared_context(account, device_key.to_id(), id);
+        let ciphertext = encrypt_once(&content_key, &associated_data, content).into();
+        let body = self.take_body(
+            Label { id, ..Purpose::Message.into() },
+            content_key,
+            ciphertext,
+            is_silent,
+        );
+        let mut ciphertexts = Vec::new();
+        for Delivery { account, devices, .. } in deliveries {
+            ciphertexts.push((*account, self.encode_payload(*account, devices, &body)?));
+        }
+        let ((shared, uploads), mut keys) = (split_ciphertexts(&ciphertexts), Vec::new());
+        for copies in uploads {
+            let first_key = MessageKey::generate_range_after(self.last_key, now, copies.len());
+            let deliveries = &deliveries[keys.len()..][..copies.len()];
+            for (index, delivery) in deliveries.iter().enumerate() {
+                self.last_key = first_key.add_offset(index);
+                self.flow_keys.insert(delivery.account, self.last_key);
+                keys.push(self.last_key);
+            }
+            let upload = SubmitMany::sign(
+                account,
+                first_key,
+                shared.clone(),
+                copies,
+                incarnation,
+                federation,
+                device_key,
+            );
+            store_upload(
+                self.database,
+                &Vec::from_iter(deliveries.iter().map(|delivery| delivery.row_id)),
+                &upload,
+            )?;
+        }
+        self.last_key.store(self.database).map(|()| keys)
+    }
+
+    fn get_flow(&self, recipient: AccountId) -> FlowId {
+        FlowId { sender: self.sender.account, device: self.sender.device_key.to_id(), recipient }
+    }
+
+    fn has_silent_attributes(&self) -> bool {
+        let mut extensions = self.extensions.iter();
+        extensions.any(|extension| matches!(extension, Extension::Attributes(attributes) if attributes.is_silent))
+    }
+
+    /// Takes the added extensions.
+    fn take_body(
+        &mut self,
+        label: Label,
+        content_key: ContentKey,
+        ciphertext: Blob,
+        is_silent: bool,
+    ) -> Body {
+        let Label { purpose, id, original_key, has_token, .. } = label;
+        let token = has_token.then(|| RepairToken::derive(&self.sender.device_key.to_seed(), id));
+        let header = Header { id, original_key, fallback_key: self.fallback_key, token };
+        let extensions =
+            self.extensions.drain(..).map(|extension| extension.to_wrapped_key()).collect();
+        Body { purpose, is_silent, content_key, extensions, header, ciphertext }
+    }
+
+    /// Wraps the content key for those of `devices` with a selected session.
+    fn encode_payload(
+        &mut self,
+        recipient: AccountId,
+        devices: &[Device],
+        body: &Body,
+    ) -> Result<Vec<u8>> {
         let (mut wrapped_keys, mut transient_tags) = (Vec::new(), Vec::new());
         for peer in devices.iter().map(|device| Peer { account: recipient, device: device.id }) {
-            if let Some(wrapped) = self.ratchets.wrap_key(peer, &self.sender.run, &content_key) {
+            if let Some(wrapped) = self.ratchets.wrap_key(peer, &self.sender.run, &body.content_key)
+            {
                 let tag = wrapped.session_tag;
                 transient_tags.extend(self.ratchets.is_transient(peer, tag).then_some(tag));
                 wrapped_keys.push(wrapped);
@@ -256,40 +403,22 @@ impl<'a> Sealer<'a> {
             }
         }
         if !transient_tags.is_empty() {
-            self.add_extension(Extension::TransientSessions(transient_tags));
+            wrapped_keys.push(Extension::TransientSessions(transient_tags).to_wrapped_key());
         }
-        let fallback_key = self.fallback_key;
-        let token =
-            has_token.then(|| RepairToken::derive(&self.sender.device_key.to_seed(), message_id));
-        let header = Header { id: message_id, original_key, fallback_key, token };
-        let previous_key = match self.flow_keys.insert(recipient, key) {
-            Some(previous_key) => previous_key,
+        let previous_key = match self.flow_keys.get(&recipient) {
+            Some(previous_key) => *previous_key,
             None => load_flow_key(self.database, recipient)?,
         };
-        // An empty notice without another one only carries receipts.
-        let is_silent = match purpose {
-            Purpose::Notice => content == encode(&Notice::EMPTY) && !self.extensions.iter().any(|extension| matches!(extension, Extension::Notice(_))),
-            _ => self.extensions.iter().any(|extension| matches!(extension, Extension::Attributes(attributes) if attributes.is_silent)),
-        };
-        wrapped_keys.extend(self.extensions.drain(..).map(|extension| extension.to_wrapped_key()));
-        wrapped_keys.push(header.to_wrapped_key(previous_key));
-        let ciphertext = match purpose {
-            Purpose::Notice => content.to_vec().into(),
-            _ => encrypt_once(&content_key, &encode(&(flow, key)), content).into(),
-        };
-        let sender_devices = self.sender_devices.clone();
-        let payload = Payload { purpose, sender_devices, wrapped_keys, ciphertext };
-        self.row_ids.push(id);
-        let mut ciphertext = encode(&payload);
-        if is_silent {
+        wrapped_keys.extend(body.extensions.iter().cloned());
+        wrapped_keys.push(body.header.to_wrapped_key(previous_key));
+        let (sender_devices, ciphertext) = (self.sender_devices.clone(), body.ciphertext.clone());
+        let mut bytes =
+            encode(&Payload { purpose: body.purpose, sender_devices, wrapped_keys, ciphertext });
+        if body.is_silent {
             // The two-byte encoding of `purpose`, which a client that does not know it reads as usual.
-            ciphertext.splice(..1, [0x80 | ciphertext[0], 0]);
+            bytes.splice(..1, [0x80 | bytes[0], 0]);
         }
-        self.messages.push(Message { flow, key, ciphertext: ciphertext.into() });
-        if self.messages.len() == 1 << MAX_PROOF_LENGTH {
-            self.store_envelopes()?;
-        }
-        Ok(key)
+        Ok(bytes)
     }
 
     fn store_envelopes(&mut self) -> Result<()> {

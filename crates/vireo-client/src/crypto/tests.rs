@@ -229,6 +229,7 @@ fn largest_ephemeral_message_to_the_most_devices_is_valid() {
         &sender,
         sender.account,
         &devices[..MAX_ACTIVE_DEVICES],
+        None,
         &content,
     );
     // The profile stores no list with repeated devices, so their bytes are added here.

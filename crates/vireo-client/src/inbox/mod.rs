@@ -25,6 +25,7 @@ use crate::pages::positions::{Item, check_positions, verify_signatures};
 use crate::peer::Recipient;
 use crate::profile::attributes::delete_obsolete_attributes;
 use crate::profile::former_homes::report_unread_archives;
+use crate::profile::groups::delete_obsolete_group_rows;
 use crate::profile::history::{insert_entry, load_cursor, store_cursor};
 use crate::profile::properties::Property;
 use crate::profile::run_blocking;
@@ -126,6 +127,9 @@ async fn receive_entries(
             context.review.wakeup.notify_one();
             context.review.resend_wakeup.notify_one();
         }
+        if context.review.is_outbox_waiting.load(Ordering::Relaxed) {
+            context.outbox_wakeup.notify_one();
+        }
         stored_sender.send_replace(stored);
         progress.send_replace(Some(Ok(stored)));
     }
@@ -180,6 +184,7 @@ fn store_items(
         }
         stored = entry.cursor;
     }
+    has_only_messages &= !reader.has_queued_rows;
     let has_erased = reader.store_changes()?;
     if has_gap {
         Repairs { database, own: recipient, now }.handle_timeline_gap()?;
@@ -216,6 +221,7 @@ fn collect_garbage(database: &Connection, read_through: Timestamp) -> Result<()>
         delete_obsolete_rows(database, read_through)?;
         delete_obsolete_records(database, read_through)?;
         delete_obsolete_attributes(database)?;
+        delete_obsolete_group_rows(database, read_through)?;
         delete_obsolete_deletions(database, read_through)?;
         CollectedThrough(read_through).store(database)?;
     }

@@ -2,7 +2,7 @@
 
 use std::collections::HashMap;
 
-use vireo_protocol::AccountId;
+use vireo_protocol::{AccountId, MessageCopy, SubmitMany};
 
 /// The [`compute_cost`] of the unanswered submits.
 #[derive(Clone, Default)]
@@ -49,6 +49,11 @@ impl Budget {
 /// Returns the memory that a message counts for, which bounds both bytes and messages.
 pub(super) fn compute_cost(bytes: &[u8]) -> usize {
     bytes.len() + MESSAGE_OVERHEAD_BYTES
+}
+
+/// The session holds a whole envelope for each copy.
+pub(super) fn compute_copy_cost(upload: &SubmitMany, copy: &MessageCopy) -> usize {
+    compute_cost(&copy.part) + upload.body.byte_count()
 }
 
 /// The cost that one transaction seals.

@@ -14,6 +14,7 @@ use super::sealing::KeyState;
 use crate::context::Context;
 use crate::payload::notice::Notice;
 use crate::peer::Recipient;
+use crate::profile::groups::DetectedRestore;
 use crate::profile::outbox::queue_notice;
 use crate::profile::properties::Property;
 use crate::{Error, Result};
@@ -60,6 +61,7 @@ fn report_gap(
         return Ok(());
     }
     ReportedKey(key).store(database)?;
-    keys.lock().restore_checks.mark_restored_messages(database)?;
+    DetectedRestore.store(database)?;
+    keys.lock().restore_checks.mark_restored_messages(database, &[])?;
     queue_notice(database, own.account, Notice::CopiesOmitted { devices: vec![own.device], key })
 }

@@ -11,7 +11,7 @@ use crate::{Error, Result};
 pub struct OutboxMessage {
     /// Identifies the message in this profile.
     pub id: u64,
-    /// The receiving account.
+    /// The receiving account, or the address of a group.
     pub recipient: AccountId,
     /// Set once the message is encrypted. From then on it may have reached the home, and cannot be
     /// cancelled. It gets another key if it is sent again after a recovery.
@@ -28,12 +28,18 @@ pub(crate) fn list_messages(database: &Connection) -> Result<Vec<OutboxMessage>>
     let mut statement = database.prepare_cached(
         "SELECT id, recipient, NULL, idempotency_key, length(content), substr(content, 1, ?1),
          (SELECT key FROM sent WHERE message_id = outbox_queued.message_id)
-         FROM outbox_queued CROSS JOIN outbox USING (id) WHERE job IS NULL
+         FROM outbox_queued CROSS JOIN outbox USING (id) WHERE job IS NULL AND parent_id IS NULL
          UNION ALL
          SELECT outbox.id, NULL, envelope, idempotency_key, length(content), substr(content, 1, ?1),
          NULL FROM outbox_sealed CROSS JOIN outbox USING (id) LEFT JOIN sent ON sent.key = outbox_sealed.key
          LEFT JOIN sent_contents ON sent_contents.id = sent.id
-         WHERE job IS NULL ORDER BY 1",
+         WHERE job IS NULL AND outbox.parent_id IS NULL
+         UNION ALL
+         SELECT outbox.id, recipient, NULL, idempotency_key, length(content), substr(content, 1, ?1), sent.key
+         FROM group_messages CROSS JOIN sent USING (message_id) CROSS JOIN outbox ON outbox.id = outbox_id
+         LEFT JOIN sent_contents ON sent_contents.id = sent.id
+         WHERE EXISTS (SELECT 1 FROM outbox AS child WHERE child.parent_id = outbox.id AND child.finished_at IS NULL)
+         ORDER BY 1",
     )?;
     let rows = statement.query_map([EXCERPT_BYTES], |row| {
         let (recipient, key) = match row.get::<_, Option<Encoded<Envelope>>>(2)? {
@@ -55,7 +61,7 @@ pub(crate) fn list_messages(database: &Connection) -> Result<Vec<OutboxMessage>>
 pub(crate) fn cancel_message(database: &Connection, id: u64) -> Result<()> {
     let row_id = i64::try_from(id).unwrap_or(-1);
     let sql = "DELETE FROM outbox_queued
-               WHERE id = (SELECT id FROM outbox WHERE id = ? AND job IS NULL) AND addressee_key IS NULL
+               WHERE id = (SELECT id FROM outbox WHERE id = ? AND job IS NULL AND parent_id IS NULL) AND addressee_key IS NULL
                AND NOT EXISTS (SELECT 1 FROM sent WHERE message_id = outbox_queued.message_id)";
     if database.execute_cached(sql, [row_id])? > 0 {
         let sql =

@@ -8,6 +8,9 @@ mod causal_order;
 mod expiry_check;
 mod future_keys;
 mod gap_check;
+mod group_sealing;
+#[cfg(test)]
+mod group_tests;
 mod incarnation;
 pub(crate) mod listing;
 mod restore_check;
@@ -19,6 +22,7 @@ mod transaction;
 
 use std::collections::{HashMap, HashSet};
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use parking_lot::Mutex;
@@ -26,15 +30,16 @@ use tokio::sync::{mpsc, oneshot};
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep_until, timeout};
 use vireo_protocol::{
-    AccountId, CommittedRoute, Cursor, DeviceList, MessageKey, Signed, Timestamp,
+    AccountId, CommittedRoute, Cursor, DeviceList, Message, MessageKey, Signed, Timestamp,
 };
 
-use self::budget::{Budget, compute_cost};
+use self::budget::{Budget, compute_copy_cost, compute_cost};
 use self::expiry_check::search_archives;
 use self::gap_check::check_for_gap;
+use self::group_sealing::TimelineEnd;
 use self::restore_check::CheckResult;
 use self::sealing::KeyState;
-use self::transaction::{Input, Output, run_transaction};
+use self::transaction::{Input, Output, Sealed, run_transaction};
 use crate::context::Context;
 use crate::draft::Saved;
 use crate::entry::START_CURSOR;
@@ -43,7 +48,7 @@ use crate::message_id::HeaderId;
 use crate::profile::device_lists::store_device_list;
 use crate::profile::outbox::{RowId, SubmitResult};
 use crate::profile::sent::Anchor;
-use crate::session::{Submission, SubmitCallback};
+use crate::session::{CopySubmission, Submission, SubmitCallback};
 use crate::{Draft, Error, Result};
 
 pub(crate) struct EnqueueRequest {
@@ -73,6 +78,8 @@ enum Completion {
     RestoreCheck(CheckResult),
     GapCheck,
     ExpiryCheck,
+    /// The end of the timeline when this process first had a message to a group.
+    TimelineEnd(Cursor),
 }
 
 struct Outbox {
@@ -96,6 +103,8 @@ struct Outbox {
     verified_route: Option<CommittedRoute>,
     /// Whether the last transaction used its whole budget.
     has_backlog: bool,
+    /// Whether a row waits for the answers to others.
+    has_parent_rows: bool,
     poll_at: Instant,
 }
 
@@ -120,6 +129,7 @@ pub(crate) async fn run_outbox(
         own_list_version: 0,
         verified_route: None,
         has_backlog: false,
+        has_parent_rows: false,
         poll_at: Instant::now() + POLL_INTERVAL,
     };
     let mut login_status = Ok(false);
@@ -133,11 +143,11 @@ pub(crate) async fn run_outbox(
             Some(completion) = completions.recv() => {
                 let has_work = match &completion {
                     Completion::Submit { id, result: Ok(_), .. } => {
-                        outbox.has_backlog || outbox.has_waiter(*id)
+                        outbox.has_backlog || outbox.has_parent_rows || outbox.has_waiter(*id)
                     }
                     Completion::Submit { result, .. } => matches!(result, Err(Error::Refused(_))),
-                    Completion::Fetch(..) | Completion::RestoreCheck(_) | Completion::GapCheck | Completion::ExpiryCheck => true,
-                    Completion::FailedAttempt(_) => false,
+                    Completion::Fetch(..) | Completion::RestoreCheck(_) | Completion::GapCheck | Completion::ExpiryCheck | Completion::TimelineEnd(_) => true,
+                    Completion::FailedAttempt(_) => outbox.has_parent_rows,
                 };
                 outbox.handle_completion(completion);
                 // A result that nobody waits for shares the fsync of the next transaction.
@@ -175,6 +185,7 @@ impl Outbox {
             && !self.has_backlog
             && self.expected_fetches.is_empty()
             && self.running_check_count == 0
+            && !self.context.review.is_outbox_waiting.load(Ordering::Relaxed)
     }
 
     fn has_waiter(&self, id: RowId) -> bool {
@@ -212,13 +223,19 @@ impl Outbox {
                 self.running_check_count -= 1;
                 self.keys.lock().expiry_check.finish_search();
             }
+            Completion::TimelineEnd(cursor) => {
+                self.running_check_count -= 1;
+                self.keys.lock().timeline_end = TimelineEnd::Known(cursor);
+            }
             Completion::FailedAttempt(account) => {
                 self.expected_fetches.remove(&account);
+                self.keys.lock().unreachable.insert(account);
             }
             Completion::Fetch(account, fetched) => {
                 self.expected_fetches.remove(&account);
                 let mut keys = self.keys.lock();
                 keys.fetching.remove(&account);
+                keys.unreachable.remove(&account);
                 keys.fetched.insert(account, fetched);
             }
         }
@@ -301,6 +318,20 @@ impl Outbox {
         });
     }
 
+    /// The login may be old, and an inbox that starts now must first read what has arrived since.
+    fn start_timeline_check(&mut self) {
+        let (context, completions) = (self.context.clone(), self.completions.clone());
+        self.running_check_count += 1;
+        self.keys.lock().timeline_end = TimelineEnd::Requested;
+        self.fetches.spawn(async move {
+            let end = context.session.get_account().await.map_or(START_CURSOR, |info| Cursor {
+                incarnation: info.route.incarnation,
+                position: info.last_position,
+            });
+            let _ = completions.send(Completion::TimelineEnd(end));
+        });
+    }
+
     fn verify_login_route(&mut self, route: CommittedRoute) -> Option<CommittedRoute> {
         if self.verified_route != Some(route) {
             self.verified_route = self.context.federation.verify_record(route).ok();
@@ -337,46 +368,28 @@ impl Outbox {
             self.submitted_through = MessageKey::MIN;
         }
         self.has_backlog = output.is_budget_exhausted;
+        self.has_parent_rows = output.has_parent_rows;
+        self.context.review.is_outbox_waiting.store(output.is_waiting_for_inbox, Ordering::Relaxed);
+        if output.is_waiting_for_inbox && self.keys.lock().timeline_end == TimelineEnd::Unknown {
+            self.start_timeline_check();
+        }
         if let Some(route) = output.newer_route {
             self.context.session.update_route(route);
         }
         for (row_id, waiter) in output.row_ids.into_iter().zip(waiters) {
             match row_id {
                 Ok(id) => self.waiters.entry(id).or_default().push(waiter),
-                Err(error) => drop(waiter.send(Err(error.into()))),
+                Err(error) => drop(waiter.send(Err(error))),
             }
         }
         for (id, result) in output.finished {
             self.notify_waiters(id, &result);
         }
-        let mut batch = Vec::new();
-        for (id, envelope, incarnation) in output.sealed {
-            let cost = compute_cost(&envelope.message.ciphertext);
-            let (recipient, key) = (envelope.message.flow.recipient, envelope.message.key);
-            let is_copy = envelope.message.is_sent_copy();
-            self.budget.add_cost(recipient, cost);
-            self.budget.copy_count += usize::from(is_copy);
-            self.submitted_through = key;
-            let completions = self.completions.clone();
-            let callback: SubmitCallback = Box::new(move |result| {
-                let _ = completions.send(Completion::Submit {
-                    id,
-                    recipient,
-                    key,
-                    cost,
-                    is_copy,
-                    result,
-                });
-            });
-            batch.push((Submission::Signed { envelope, incarnation }, callback));
+        // The next batch is sealed while this one is in flight, until the budget is used.
+        if self.has_backlog && !output.sealed.is_empty() || output.has_sealable_rows {
+            self.context.outbox_wakeup.notify_one();
         }
-        if !batch.is_empty() {
-            self.context.session.submit_batch(batch);
-            // The next batch is sealed while this one is in flight, until the budget is used.
-            if self.has_backlog {
-                self.context.outbox_wakeup.notify_one();
-            }
-        }
+        self.submit_rows(output.sealed);
         output.fetches.into_iter().for_each(|fetch| self.start_fetch(fetch));
         for check in self.keys.lock().restore_checks.take_unstarted() {
             let (context, completions) = (self.context.clone(), self.completions.clone());
@@ -393,6 +406,57 @@ impl Outbox {
                 let _ = completions.send(Completion::ExpiryCheck);
             });
         }
+    }
+
+    fn submit_rows(&mut self, rows: Vec<Sealed>) {
+        let mut batch = Vec::new();
+        for sealed in rows {
+            match sealed {
+                Sealed::Envelope { id, envelope, incarnation } => {
+                    let Message { flow, key, ref ciphertext } = envelope.message;
+                    let is_copy = envelope.message.is_sent_copy();
+                    let callback = self.create_callback(
+                        id,
+                        flow.recipient,
+                        key,
+                        compute_cost(ciphertext),
+                        is_copy,
+                    );
+                    batch.push((Submission::Signed { envelope, incarnation }, callback));
+                }
+                Sealed::Upload { ids, upload } => {
+                    let copies = ids.into_iter().zip(&upload.copies).enumerate();
+                    let callbacks = Vec::from_iter(copies.map(|(index, (id, copy))| {
+                        let cost = compute_copy_cost(&upload, copy);
+                        self.create_callback(id, copy.recipient, upload.get_key(index), cost, false)
+                    }));
+                    self.context.session.submit_batch(std::mem::take(&mut batch));
+                    self.context.session.submit_copies(CopySubmission::Signed(upload), callbacks);
+                }
+            }
+        }
+        if !batch.is_empty() {
+            self.context.session.submit_batch(batch);
+        }
+    }
+
+    /// Counts the row `id` as submitted.
+    fn create_callback(
+        &mut self,
+        id: RowId,
+        recipient: AccountId,
+        key: MessageKey,
+        cost: usize,
+        is_copy: bool,
+    ) -> SubmitCallback {
+        self.budget.add_cost(recipient, cost);
+        self.budget.copy_count += usize::from(is_copy);
+        self.submitted_through = key;
+        let completions = self.completions.clone();
+        Box::new(move |result| {
+            let _ =
+                completions.send(Completion::Submit { id, recipient, key, cost, is_copy, result });
+        })
     }
 
     /// A fetch over the limit is requested again by a later transaction.

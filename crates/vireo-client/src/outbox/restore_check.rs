@@ -72,12 +72,15 @@ impl RestoreChecks {
 
     /// Marks the queued messages that the profile may have sent before its restore: the inherited
     /// ones, and those with an idempotency key.
-    pub fn mark_restored_messages(&mut self, database: &Connection) -> Result<()> {
+    ///
+    /// Only the recipients that start with `prefix` are concerned.
+    pub fn mark_restored_messages(&mut self, database: &Connection, prefix: &[u8]) -> Result<()> {
         self.initialize(database)?;
         let sql = "UPDATE outbox_queued SET addressee_key = ? WHERE addressee_key IS NULL
                    AND (SELECT job IS NULL AND (id <= ? OR idempotency_key IS NOT NULL)
-                   FROM outbox WHERE outbox.id = outbox_queued.id)";
-        database.execute_cached(sql, (ALL_ADDRESSEES.0, self.start)).map(drop)
+                   FROM outbox WHERE outbox.id = outbox_queued.id)
+                   AND substr(recipient, 1, length(?3)) = ?3";
+        database.execute_cached(sql, (ALL_ADDRESSEES.0, self.start, prefix)).map(drop)
     }
 
     /// Marks the inherited messages if they may have been sent before, and restricts them to the earlier

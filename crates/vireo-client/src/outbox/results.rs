@@ -183,6 +183,7 @@ impl<'a> Results<'a> {
                 repairs.replace_resend(requester, original)
             }
             Job::Copies(copies) => queue_copies(self.database, recipient, copies).map(drop),
+            Job::Group(..) => table::queue_job(self.database, recipient, &job, &[]).map(drop),
         }
     }
 

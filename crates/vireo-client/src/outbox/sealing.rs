@@ -10,6 +10,7 @@ use vireo_protocol::{AccountId, Device, DeviceId, KeyQuery, MessageKey};
 use super::budget::{Budget, MAX_BATCH_BYTES, compute_cost};
 use super::causal_order::find_preceding_key;
 use super::expiry_check::ExpiryCheck;
+use super::group_sealing::{GroupBatch, TimelineEnd};
 use super::restore_check::RestoreChecks;
 use super::transaction::Output;
 use crate::conversations::deletion;
@@ -17,15 +18,17 @@ use crate::conversations::expiry::start_lifetime;
 use crate::copies::{list_other_devices, load_copied_attributes, queue_early_copies};
 use crate::crypto::sealer::{Label, Sealer, Sender};
 use crate::key_fetch::{FetchedKeys, KeyFetch};
+use crate::message_id::HeaderId;
 use crate::payload::attributes::Attributes;
 use crate::payload::{Extension, Purpose};
 use crate::peer::Peer;
 use crate::profile::addressees::{Addressees, record_addressees};
+use crate::profile::deliveries::{GroupMessage, convert_to_wire_id};
 use crate::profile::device_lists::{
     has_recent_refresh_failure, load_active_devices, record_refresh_failure, store_device_list,
 };
 use crate::profile::history::load_cursor;
-use crate::profile::outbox::{self as table, Job, QueuedRow, SharedAliasIds};
+use crate::profile::outbox::{self as table, GroupJob, Job, QueuedRow, SharedAliasIds};
 use crate::profile::properties::Property;
 use crate::profile::sent::{Anchor, SentRecord, store_own_record};
 use crate::profile::sql::Statements;
@@ -34,7 +37,7 @@ use crate::repair::read_ranges::take_receipts;
 use crate::repair::recipients::record_recipient;
 use crate::repair::resends::store_resend_key;
 use crate::repair::responder::queue_failure_report;
-use crate::{RepairFailure, Result, SentStatus};
+use crate::{GroupId, RepairFailure, Result, SentStatus};
 
 /// What this process knows about its recipients' keys.
 #[derive(Default)]
@@ -47,6 +50,9 @@ pub(super) struct KeyState {
     /// last sealed key: at the start, when the profile may be a backup, and after a refusal.
     pub doubtful_through: Option<MessageKey>,
     pub fetching: HashSet<AccountId>,
+    /// Those of `fetching` whose first attempt has failed.
+    pub unreachable: HashSet<AccountId>,
+    pub timeline_end: TimelineEnd,
     /// Fetched and not yet used.
     pub fetched: HashMap<AccountId, FetchedKeys>,
     /// Used by a transaction that has not committed yet.
@@ -93,8 +99,11 @@ pub(super) fn seal_queued_rows(
 ) -> Result<()> {
     let (own_account, mut recipients) = (sender.account, table::list_queued_recipients(database)?);
     let is_queued = |account: &_| recipients.binary_search(account).is_ok();
+    let groups = Vec::from_iter(recipients.iter().copied().filter_map(GroupId::from_address));
     keys.fetched.retain(|account, _| {
-        is_queued(account) || *account == own_account && !recipients.is_empty()
+        is_queued(account)
+            || *account == own_account && !recipients.is_empty()
+            || !groups.is_empty()
     });
     if recipients.is_empty() {
         return Ok(());
@@ -108,11 +117,11 @@ pub(super) fn seal_queued_rows(
             .any(|set| set.contains(account))
     };
     let may_seal_copies = budget.copy_count == 0 && is_ready(&own_account);
-    recipients.retain(is_ready);
+    recipients.retain(|account| is_ready(account) && GroupId::from_address(*account).is_none());
     if keys.is_checking_for_gap {
         recipients.retain(|recipient| !keys.fetched.contains_key(recipient));
     }
-    if recipients.is_empty() {
+    if recipients.is_empty() && groups.is_empty() {
         return Ok(());
     }
     keys.refreshed_at.retain(|_, time| time.elapsed() < DEVICE_LIST_LIFETIME);
@@ -136,8 +145,8 @@ pub(super) fn seal_queued_rows(
         deleted_rows,
         has_erased: false,
         needs_alias_ids: SharedAliasIds::load(database)?.is_none(),
-        absent_recipient: None,
-        own_devices: None,
+        resolved: HashMap::new(),
+        groups: GroupBatch::new(waiting),
         copies: BatchCopies {
             devices: copy_devices,
             is_allowed: may_seal_copies,
@@ -148,9 +157,7 @@ pub(super) fn seal_queued_rows(
     for (index, &recipient) in recipients.iter().enumerate() {
         let share = free_bytes.div_ceil(recipients.len() - index);
         let allowance = budget.get_allowance(recipient).min(share);
-        if has_copies && recipient != own_account && batch.copies.reserved_keys.is_empty() {
-            batch.copies.reserved_keys = batch.sealer.reserve_keys(MAX_COPY_COUNT);
-        }
+        batch.reserve_copy_keys(recipient);
         let (cost, fetch) = batch.seal_for_recipient(recipient, 0, allowance)?;
         if cost > 0 {
             record_recipient(database, recipient, sender.now)?;
@@ -159,6 +166,7 @@ pub(super) fn seal_queued_rows(
         output.is_budget_exhausted |= cost >= allowance;
         free_bytes = free_bytes.saturating_sub(cost);
     }
+    batch.seal_group_rows(&groups, free_bytes, output)?;
     output.is_budget_exhausted |= batch.copies.has_delayed_rows;
     let is_complete = batch.seal_copies(&mut output.fetches)?;
     output.fetches.sort_by_key(|fetch| -fetch.last_row_id);
@@ -167,6 +175,7 @@ pub(super) fn seal_queued_rows(
         batch.sealer.store_changes()?;
     } else {
         drop(batch);
+        output.has_sealable_rows = false;
         database.execute_cached("ROLLBACK TO batch", [])?;
         // A later fetch that fails must not discard a revocation.
         for list in keys.uncommitted.values().filter_map(|fetched| fetched.devices.as_ref()) {
@@ -179,39 +188,40 @@ pub(super) fn seal_queued_rows(
 
 /// The copies of one batch's messages.
 #[derive(Default)]
-struct BatchCopies {
+pub(super) struct BatchCopies {
     /// The account's other devices.
     devices: Vec<DeviceId>,
     /// False while earlier copies are unanswered. Each batch costs a round trip, and a short message
     /// waits for the copies before its own.
-    is_allowed: bool,
+    pub is_allowed: bool,
     /// Whether a row has stayed queued for that reason.
-    has_delayed_rows: bool,
+    pub has_delayed_rows: bool,
     reserved_keys: Vec<MessageKey>,
     message_keys: Vec<MessageKey>,
 }
 
-struct Batch<'a> {
-    database: &'a Connection,
-    sender: &'a Sender,
-    sealer: Sealer<'a>,
-    keys: &'a mut KeyState,
-    anchor: Anchor,
+pub(super) struct Batch<'a> {
+    pub database: &'a Connection,
+    pub sender: &'a Sender,
+    pub sealer: Sealer<'a>,
+    pub keys: &'a mut KeyState,
+    pub anchor: Anchor,
     deleted_rows: DeletedRows,
     /// Whether one of `deleted_rows` has left the queue.
     has_erased: bool,
     needs_alias_ids: bool,
-    /// The last recipient that its fetch has found unregistered or closed.
-    absent_recipient: Option<AccountId>,
-    /// Resolved at most once, because that consumes the fetched keys.
-    own_devices: Option<ActiveDevices>,
-    copies: BatchCopies,
+    /// Each account is resolved at most once, because that consumes the fetched keys.
+    resolved: HashMap<AccountId, ActiveDevices>,
+    pub copies: BatchCopies,
+    pub groups: GroupBatch,
 }
 
 /// A recipient's active devices.
 #[derive(Clone)]
 struct ActiveDevices {
     devices: Vec<Device>,
+    /// Whether the fetch has found the account unregistered or closed.
+    is_absent: bool,
     /// Those without a session or a prekey. They read with inherited keys, or ask for a resend.
     unreachable: Vec<Device>,
     /// Those that had no session before this transaction.
@@ -242,12 +252,19 @@ impl Batch<'_> {
     }
 
     /// Returns whether a message to `recipient` has a copy. Every device reads one to its own account.
-    fn has_copy(&self, recipient: AccountId) -> bool {
+    pub fn has_copy(&self, recipient: AccountId) -> bool {
         !self.copies.devices.is_empty() && recipient != self.sender.account
     }
 
+    /// Must precede the first envelope for `recipient`.
+    pub fn reserve_copy_keys(&mut self, recipient: AccountId) {
+        if self.has_copy(recipient) && self.copies.reserved_keys.is_empty() {
+            self.copies.reserved_keys = self.sealer.reserve_keys(MAX_COPY_COUNT);
+        }
+    }
+
     /// Returns the share of a batch that a row with `content_length` takes.
-    fn compute_row_cost(&self, recipient: AccountId, content_length: usize) -> usize {
+    pub fn compute_row_cost(&self, recipient: AccountId, content_length: usize) -> usize {
         let weight = if self.has_copy(recipient) { COPIED_CONTENT_WEIGHT } else { 1 };
         compute_cost(&[]) + weight * content_length
     }
@@ -261,14 +278,14 @@ impl Batch<'_> {
         allowance: usize,
     ) -> Result<(usize, Option<KeyFetch>)> {
         self.sealer.raise_last_key(find_preceding_key(self.database, self.sender, account)?);
-        let (mut cost, mut resolved) = (0, None);
+        let mut cost = 0;
         // The check precedes all rows, because any envelope advances the flow's key and hides a restore.
         if let Some(row) =
             self.keys.restore_checks.find_inherited_message(self.database, account)?
         {
-            let active = match self.resolve_devices(account)? {
-                Ok(active) => resolved.insert(active),
-                Err(stored) => return Ok((0, Some(self.create_refresh(account, stored, &row)?))),
+            let active = match self.resolve_devices(account, &row)? {
+                Ok(active) => active,
+                Err(fetch) => return Ok((0, Some(fetch))),
             };
             if !self.keys.restore_checks.restrict_messages(
                 self.database,
@@ -281,61 +298,51 @@ impl Batch<'_> {
         while cost < allowance
             && let Some(row) = table::load_queued_row(self.database, account, last_id)?
         {
+            if self.defer_shared_delivery(account, &row) {
+                break;
+            }
             let needs_copies = match row.job {
-                None => self.has_copy(account),
+                None => !row.is_delivery && self.has_copy(account),
                 Some(ref job) => matches!(job, Job::Copies(_)),
             };
             if needs_copies && !self.copies.is_allowed {
                 self.copies.has_delayed_rows = true;
                 break;
             }
-            let mut devices = Vec::new();
-            if !matches!(row.job, Some(Job::Notice(_))) {
-                let active: &ActiveDevices = match &mut resolved {
-                    Some(active) => active,
-                    None => match self.resolve_devices(account)? {
-                        Ok(active) => resolved.insert(active),
-                        Err(stored) => {
-                            return Ok((cost, Some(self.create_refresh(account, stored, &row)?)));
-                        }
-                    },
-                };
-                devices = select_devices(&active.devices, &row);
-                devices.retain(|device| !active.unreachable.contains(device));
-                if let Some(key) = row.addressee_key {
-                    let addressees =
-                        Addressees::load(self.database, account)?.list_devices(key, &[]);
-                    devices.retain(|device| addressees.contains(&device.id));
-                }
-                let mut missing = self.sealer.select_sessions(account, &devices)?;
-                if !missing.is_empty() {
-                    let is_optional = self.filter_by_fallback_key(account, &missing)? == missing;
-                    // An unused session is not stored, so two partial claims would alternate forever.
-                    missing.retain(|device| !active.claimed.contains(device));
-                    missing.extend(select_devices(&active.claimed, &row));
-                    return Ok((cost, Some(self.create_fetch(account, &missing, is_optional)?)));
-                }
-            }
+            let devices = match &row.job {
+                Some(Job::Notice(_)) => Ok(Vec::new()),
+                Some(Job::Group(_, job)) => self.select_notice_devices(account, job)?,
+                _ => self.select_sessions(account, &row)?,
+            };
+            let devices = match devices {
+                Ok(devices) => devices,
+                Err(fetch) => return Ok((cost, Some(fetch))),
+            };
             if self.keys.is_checking_for_gap {
                 break;
             }
-            if last_id == 0 {
+            let is_first_row = last_id == 0;
+            last_id = row.id;
+            cost += self.compute_row_cost(account, row.content.len());
+            let Some(row) = self.prepare_group_row(account, &devices, row, &mut cost)? else {
+                continue;
+            };
+            if is_first_row {
                 let receipts = take_receipts(self.database, account)?;
                 if !receipts.is_empty() {
                     self.sealer.add_extension(Extension::Receipts(receipts));
                 }
             }
             // Each device polls for the outcomes itself, so only a lost content needs a report.
-            if let (Some(Job::Copies(copies)), Some(active)) = (&row.job, &resolved)
+            if let (Some(Job::Copies(copies)), Some(active)) =
+                (&row.job, self.resolved.get(&account))
                 && copies.keys.iter().any(|(_, has_content)| *has_content)
                 && let unreachable @ [_, ..] = &select_devices(&active.unreachable, &row)[..]
             {
                 let ids = unreachable.iter().map(|device| device.id).collect();
                 self.sealer.add_extension(Extension::UnreachableDevices(ids));
             }
-            cost += self.compute_row_cost(account, row.content.len());
-            let is_first_message = last_id == 0 && row.job.is_none() && row.addressee_key.is_none();
-            last_id = row.id;
+            let is_first_message = is_first_row && row.job.is_none() && row.addressee_key.is_none();
             self.seal_row(account, &devices, row)?;
             if is_first_message && cost < allowance {
                 let row_count =
@@ -346,6 +353,58 @@ impl Batch<'_> {
         Ok((cost, None))
     }
 
+    /// Selects a session with each device that `row` is encrypted for, and returns those devices. The inner error
+    /// is the fetch that must precede the row.
+    pub fn select_sessions(
+        &mut self,
+        account: AccountId,
+        row: &QueuedRow,
+    ) -> Result<Result<Vec<Device>, KeyFetch>> {
+        let active = match self.resolve_devices(account, row)? {
+            Ok(active) => active,
+            Err(fetch) => return Ok(Err(fetch)),
+        };
+        let mut devices = select_devices(&active.devices, row);
+        devices.retain(|device| !active.unreachable.contains(device));
+        if let Some(key) = row.addressee_key {
+            let addressees = Addressees::load(self.database, account)?.list_devices(key, &[]);
+            devices.retain(|device| addressees.contains(&device.id));
+        }
+        let mut missing = self.sealer.select_sessions(account, &devices)?;
+        if missing.is_empty() {
+            return Ok(Ok(devices));
+        }
+        let is_optional = self.filter_by_fallback_key(account, &missing)? == missing;
+        // An unused session is not stored, so two partial claims would alternate forever.
+        missing.retain(|device| !active.claimed.contains(device));
+        missing.extend(select_devices(&active.claimed, row));
+        self.create_fetch(account, &missing, is_optional).map(Err)
+    }
+
+    /// Returns whether `devices` are all the active ones of the resolved `account`.
+    pub fn has_all_devices(&self, account: AccountId, devices: &[Device]) -> bool {
+        self.resolved
+            .get(&account)
+            .is_some_and(|active| !active.is_absent && active.devices == devices)
+    }
+
+    /// Returns the devices that a notice about a group is encrypted for. It needs no session, and only an
+    /// invitation waits for the refresh of a stored list, because members announce each change.
+    fn select_notice_devices(
+        &mut self,
+        account: AccountId,
+        job: &GroupJob,
+    ) -> Result<Result<Vec<Device>, KeyFetch>> {
+        let is_invitation = matches!(job, GroupJob::Records { is_invitation: true, .. });
+        if !is_invitation && let Some(devices) = load_active_devices(self.database, account)? {
+            return Ok(Ok(devices));
+        }
+        Ok(match self.refresh_devices(account)? {
+            Ok(active) => Ok(active.devices),
+            Err(stored) => Err(self.create_fetch(account, &[], stored.is_some())?),
+        })
+    }
+
     /// Counts the consecutive rows above `after` that are for all devices and fit `allowance`.
     fn count_following_messages(
         &self,
@@ -354,7 +413,7 @@ impl Batch<'_> {
         allowance: usize,
     ) -> Result<usize> {
         let mut statement = self.database.prepare_cached(
-            "SELECT job IS NULL AND addressee_key IS NULL, length(content)
+            "SELECT job IS NULL AND parent_id IS NULL AND addressee_key IS NULL, length(content)
              FROM outbox_queued CROSS JOIN outbox USING (id) WHERE recipient = ? AND id > ? ORDER BY id",
         )?;
         let (mut rows, mut row_count, mut cost) = (statement.query((account.0, after))?, 0, 0);
@@ -372,77 +431,78 @@ impl Batch<'_> {
         &mut self,
         recipient: AccountId,
         devices: &[Device],
-        QueuedRow { id: row_id, message_id: id, job, addressee_key, is_restored, mut content }: QueuedRow,
+        mut row: QueuedRow,
     ) -> Result<()> {
-        let mut is_deleted = self.deleted_rows.contains_row(row_id, job.as_ref());
-        let label = match &job {
+        let QueuedRow { id: row_id, message_id, addressee_key, is_restored, .. } = row;
+        let Sender { account, incarnation, .. } = *self.sender;
+        let message = self.groups.labelled_message.take();
+        let get_wire_id = |id| message.map_or(id, |message: GroupMessage| message.id);
+        let label = match &row.job {
             None => Label {
                 purpose: Purpose::Message,
-                id,
+                id: get_wire_id(message_id),
                 original_key: None,
                 has_token: addressee_key.is_none(),
                 is_repetition: addressee_key.is_some() || is_restored,
             },
             Some(Job::Resend { original, .. }) => Label {
                 purpose: Purpose::Message,
-                id: original.id,
+                id: get_wire_id(original.id),
                 original_key: Some(original.key),
                 has_token: false,
                 is_repetition: false,
             },
             Some(Job::Copies(_)) => Purpose::Copies.into(),
             Some(Job::Notice(notice)) => {
-                content = self.sealer.encode_notice(notice);
+                let mut notice = notice.clone();
+                for id in notice.list_sender_ids() {
+                    *id = convert_to_wire_id(self.database, recipient, *id)?;
+                }
+                row.content = self.sealer.encode_notice(&notice);
                 Purpose::Notice.into()
             }
+            Some(Job::Group(..)) => Purpose::Notice.into(),
         };
+        let mut is_deleted = self.deleted_rows.contains_row(row_id, row.job.as_ref());
+        self.has_erased |= is_deleted;
         if label.purpose == Purpose::Message {
-            let Sender { account, now, .. } = *self.sender;
-            let attributes = start_lifetime(self.database, account, label.id, now)?;
-            if attributes != Attributes::default() {
-                self.sealer.add_extension(Extension::Attributes(attributes));
-            }
-            is_deleted |=
-                deletion::is_deleted(self.database, account, attributes.get_target_id(label.id))?;
+            let attributes;
+            (attributes, is_deleted) = self.start_message(label.id, &row)?;
+            self.add_attributes(attributes);
         } else if label.purpose == Purpose::Copies
-            && let attributes @ [_, ..] = &load_copied_attributes(self.database, &content)?[..]
+            && let attributes @ [_, ..] = &load_copied_attributes(self.database, &row.content)?[..]
         {
             self.sealer.add_extension(Extension::CopiedAttributes(attributes.to_vec()));
         }
-        self.has_erased |= is_deleted;
         if self.needs_alias_ids
             && let Some(ids) = table::derive_alias_ids(self.database, row_id, recipient)?
         {
             self.sealer.add_extension(Extension::AliasIds(ids));
         }
-        let key = self.sealer.encrypt_row(row_id, recipient, devices, label, &content)?;
-        let Sender { account, incarnation, .. } = *self.sender;
-        if let Some(Job::Resend { original, device }) = job {
+        let devices = if label.purpose == Purpose::Notice { &[] } else { devices };
+        let key = self.sealer.encrypt_row(row_id, recipient, devices, label, &row.content)?;
+        if let Some(Job::Resend { original, device }) = row.job {
             let requester = Peer { account: recipient, device };
             store_resend_key(self.database, requester, original.id, key, incarnation)?;
             // The requester has been revoked since its request, or its account is closed.
             if devices.is_empty() {
-                let reason = match self.absent_recipient == Some(recipient) {
-                    true => RepairFailure::Undeliverable,
-                    false => RepairFailure::NotPermitted,
-                };
+                let reason =
+                    match self.resolved.get(&recipient).is_some_and(|active| active.is_absent) {
+                        true => RepairFailure::Undeliverable,
+                        false => RepairFailure::NotPermitted,
+                    };
                 queue_failure_report(self.database, account, recipient, original, reason)?;
             }
         }
-        if job.is_some() {
-            return table::store_job_key(self.database, row_id, key);
-        }
-        if self.has_copy(recipient) {
-            self.copies.message_keys.push(key);
-        }
-        let (status, content) = (SentStatus::Pending, Some(content.into()));
-        let record = SentRecord { id, key, recipient, status, content };
-        store_own_record(self.database, &record, self.anchor)?;
-        let sql = "UPDATE sent SET outbox_id = ? WHERE message_id = ?";
-        self.database.execute_cached(sql, (row_id, id.0))?;
-        if is_deleted {
-            let sql = "UPDATE sent SET is_deleted = 1 WHERE message_id = ?";
-            self.database.execute_cached(sql, [id.0])?;
+        match (&row.job, message) {
+            (Some(_), _) => return table::store_job_key(self.database, row_id, key),
+            (None, Some(message)) => message.store_delivery(
+                self.database,
+                (row_id, recipient, key),
+                self.anchor,
+                incarnation,
+            )?,
+            (None, None) => self.store_message(recipient, key, row, is_deleted)?,
         }
         // The message's own key excludes no device, and still makes a failure indefinite.
         let addressee_key = addressee_key.or(is_restored.then_some(key));
@@ -451,20 +511,73 @@ impl Batch<'_> {
                 "UPDATE sent SET addressee_key = coalesce(?, addressee_key), key_incarnation = ?
                        WHERE message_id = ?";
             self.database
-                .execute_cached(sql, (addressee_key.map(|key| key.0), incarnation, id.0))?;
+                .execute_cached(sql, (addressee_key.map(|key| key.0), incarnation, message_id.0))?;
         }
         Ok(())
     }
 
+    /// Returns the attributes of the message `id` that `row` sends, and whether the application has deleted it.
+    pub fn start_message(&mut self, id: HeaderId, row: &QueuedRow) -> Result<(Attributes, bool)> {
+        let Sender { account, now, .. } = *self.sender;
+        let attributes = start_lifetime(self.database, account, id, now)?;
+        let is_deleted = self.deleted_rows.contains_row(row.id, row.job.as_ref())
+            || deletion::is_deleted(self.database, account, attributes.get_target_id(id))?;
+        self.has_erased |= is_deleted;
+        Ok((attributes, is_deleted))
+    }
+
+    pub fn add_attributes(&mut self, attributes: Attributes) {
+        if attributes != Attributes::default() {
+            self.sealer.add_extension(Extension::Attributes(attributes));
+        }
+    }
+
+    /// Stores the application's message in `row`, which has got `key`, and has it copied.
+    pub fn store_message(
+        &mut self,
+        recipient: AccountId,
+        key: MessageKey,
+        row: QueuedRow,
+        is_deleted: bool,
+    ) -> Result<()> {
+        if self.has_copy(recipient) {
+            self.copies.message_keys.push(key);
+        }
+        let (id, status, content) = (row.message_id, SentStatus::Pending, Some(row.content.into()));
+        store_own_record(
+            self.database,
+            &SentRecord { id, key, recipient, status, content },
+            self.anchor,
+        )?;
+        let sql = "UPDATE sent SET outbox_id = ? WHERE message_id = ?";
+        self.database.execute_cached(sql, (row.id, id.0))?;
+        if is_deleted {
+            let sql = "UPDATE sent SET is_deleted = 1 WHERE message_id = ?";
+            self.database.execute_cached(sql, [id.0])?;
+        }
+        Ok(())
+    }
+
+    /// The inner error is the refresh of the list of `account`, which `row` must wait for.
+    fn resolve_devices(
+        &mut self,
+        account: AccountId,
+        row: &QueuedRow,
+    ) -> Result<Result<ActiveDevices, KeyFetch>> {
+        Ok(match self.refresh_devices(account)? {
+            Ok(active) => Ok(active),
+            Err(stored) => Err(self.create_refresh(account, stored, row)?),
+        })
+    }
+
     /// Applies the fetched keys of `account`. If its list needs a refresh, the inner error holds the
     /// stored devices.
-    fn resolve_devices(
+    fn refresh_devices(
         &mut self,
         account: AccountId,
     ) -> Result<Result<ActiveDevices, Option<Vec<Device>>>> {
         let (database, now) = (self.database, self.sender.now);
-        let is_own = account == self.sender.account;
-        if let Some(active) = self.own_devices.as_ref().filter(|_| is_own) {
+        if let Some(active) = self.resolved.get(&account) {
             return Ok(Ok(active.clone()));
         }
         let fetched = self.keys.fetched.remove(&account);
@@ -480,7 +593,7 @@ impl Batch<'_> {
             _ => {}
         }
         let fetched = fetched.unwrap_or_default();
-        self.absent_recipient = fetched.is_absent.then_some(account);
+
         let has_failed = has_recent_refresh_failure(database, account, now)?;
         let devices = match load_active_devices(database, account)? {
             // The home reports the message as expired. If the account registers first, its device
@@ -500,10 +613,8 @@ impl Batch<'_> {
         }
         let mut unreachable = self.sealer.select_sessions(account, &devices)?;
         unreachable.retain(|device| fetched.claimed_devices.contains(&device.id));
-        let active = ActiveDevices { devices, unreachable, claimed };
-        if is_own {
-            self.own_devices = Some(active.clone());
-        }
+        let active = ActiveDevices { devices, is_absent: fetched.is_absent, unreachable, claimed };
+        self.resolved.insert(account, active.clone());
         Ok(Ok(active))
     }
 
@@ -558,7 +669,7 @@ impl Batch<'_> {
 fn select_devices(devices: &[Device], row: &QueuedRow) -> Vec<Device> {
     let is_selected = |listed: &&Device| match &row.job {
         None => true,
-        Some(Job::Notice(_)) => false,
+        Some(Job::Notice(_) | Job::Group(..)) => false,
         Some(Job::Resend { device, .. }) => listed.id == *device,
         Some(Job::Copies(copies)) => copies.devices.contains(&listed.id),
     };

@@ -8,7 +8,7 @@ use vireo_protocol::{
 use super::budget::Budget;
 use super::listing;
 use super::sealing::KeyState;
-use super::transaction::{Input, Output, run_transaction};
+use super::transaction::{Input, Output, Sealed, run_transaction};
 use crate::context::outcomes::Outcome;
 use crate::copies::queue_early_copies;
 use crate::crypto::prekeys::create_prekey_upload;
@@ -20,7 +20,9 @@ use crate::message_id::HeaderId;
 use crate::payload::notice::Notice;
 use crate::profile::device_lists::load_device_list;
 use crate::profile::history::{delete_entries, insert_entry, store_cursor};
-use crate::profile::outbox::{Job, derive_alias_ids, insert_draft, load_queued_row, queue_notice};
+use crate::profile::outbox::{
+    Job, RowId, derive_alias_ids, insert_draft, load_queued_row, queue_notice,
+};
 use crate::profile::sent::{
     SentRecord, list_pending_messages, load_record, load_status, raise_status, store_copied_record,
 };
@@ -90,8 +92,8 @@ impl Fixture {
 
     /// Provides the recipient's keys, and returns the key that the row gets.
     fn seal_row(&self) -> MessageKey {
-        let sealed = self.run_transaction(self.fetch_keys(), |_| ()).sealed;
-        sealed.iter().find(|(id, ..)| *id == 1).unwrap().1.message.key
+        let sealed = list_sealed_keys(&self.run_transaction(self.fetch_keys(), |_| ()));
+        sealed.iter().find(|(id, ..)| *id == 1).unwrap().1
     }
 
     fn store_saved_result(&self, key: MessageKey) -> Output {
@@ -352,8 +354,9 @@ fn no_message_overtakes_a_sealed_one_that_the_home_refuses() {
         let first_key = fixture.seal_row();
         fixture.store_saved_result(first_key);
         let mut keys = fixture.fetch_keys();
-        let sealed =
-            fixture.run_with_keys(&mut keys, |input| input.drafts = vec![create_draft(); 3]).sealed;
+        let sealed = list_sealed_keys(
+            &fixture.run_with_keys(&mut keys, |input| input.drafts = vec![create_draft(); 3]),
+        );
         let ids = Vec::from_iter(sealed.iter().map(|(id, ..)| *id));
         assert_eq!(ids.len(), 3);
         if is_inherited {
@@ -363,14 +366,14 @@ fn no_message_overtakes_a_sealed_one_that_the_home_refuses() {
             assert_eq!(output.sealed.len(), 3, "a later message is sealed before the answers");
         }
         let mut resealed_ids = Vec::new();
-        for (id, envelope, _) in &sealed {
+        for (id, key) in &sealed {
             let error = ApiError::new(ErrorCode::KeyOutOfOrder, "");
             let output = fixture.run_with_keys(&mut keys, |input| {
-                input.results.push((*id, envelope.message.key, Err(error)));
-                input.submitted_through = sealed[2].1.message.key;
+                input.results.push((*id, *key, Err(error)));
+                input.submitted_through = sealed[2].1;
             });
             assert_eq!(resealed_ids, [0; 0], "a message is sealed before the last answer");
-            resealed_ids.extend(output.sealed.iter().map(|(id, ..)| *id));
+            resealed_ids.extend(list_sealed_keys(&output).iter().map(|(id, ..)| *id));
         }
         assert_eq!(resealed_ids.len(), 3 + usize::from(is_inherited));
         assert_eq!(resealed_ids[..3], ids);
@@ -395,7 +398,9 @@ fn requeued_message_waits_for_one_search_and_is_finished_if_it_has_expired() {
     keys.expiry_check.finish_search();
     let output = fixture.run_with_keys(&mut keys, |_| ());
     assert_eq!(output.finished, [(1, Ok(Saved { key, status }))]);
-    assert!(output.sealed.iter().all(|(id, ..)| *id != 1) && fixture.has_failure_report());
+    assert!(
+        list_sealed_keys(&output).iter().all(|(id, ..)| *id != 1) && fixture.has_failure_report()
+    );
     assert_eq!(keys.expiry_check.unstarted, None);
 }
 
@@ -413,4 +418,12 @@ fn failure_is_reported_once_on_a_device_without_the_copy() {
         Repairs { database, own, now }.handle_notice(sender, notice),
         Ok(EntryKind::Control)
     );
+}
+
+fn list_sealed_keys(output: &Output) -> Vec<(RowId, MessageKey)> {
+    let get_key = |sealed: &Sealed| match sealed {
+        Sealed::Envelope { id, envelope, .. } => (*id, envelope.message.key),
+        Sealed::Upload { .. } => panic!("expected no message to a group"),
+    };
+    output.sealed.iter().map(get_key).collect()
 }

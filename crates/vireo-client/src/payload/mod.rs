@@ -1,6 +1,7 @@
 //! The format of an envelope's ciphertext.
 
 pub(crate) mod attributes;
+pub(crate) mod group;
 pub(crate) mod notice;
 pub(crate) mod repetition_keys;
 
@@ -13,6 +14,7 @@ use vireo_protocol::{
 };
 
 use self::attributes::Attributes;
+use self::group::{BodyKind, GroupHeader, SealedBox};
 use self::notice::{MAX_NOTICE_IDS, Notice};
 use crate::message_id::HeaderId;
 
@@ -45,6 +47,14 @@ pub(crate) enum Purpose {
 impl Payload {
     pub fn has_key_for(&self, device: DeviceId) -> bool {
         self.wrapped_keys.iter().any(|wrapped| wrapped.device == device)
+    }
+
+    /// Returns whether the sender expects `device` to decrypt the content.
+    pub fn is_addressed_to(&self, device: DeviceId) -> bool {
+        self.has_key_for(device)
+            || self
+                .decode_group_header()
+                .is_some_and(|header| matches!(header.body, BodyKind::Chain { .. }))
     }
 
     /// Returns whether these copies are meant for `device`, with or without a key for it.
@@ -109,6 +119,20 @@ impl Payload {
             _ => None,
         });
         attributes.into_iter().flatten().collect()
+    }
+
+    pub fn decode_group_header(&self) -> Option<GroupHeader> {
+        self.iter_extensions().find_map(|extension| match extension {
+            Extension::Group(header) => Some(header),
+            _ => None,
+        })
+    }
+
+    pub fn decode_group_notice(&self) -> Option<SealedBox> {
+        self.iter_extensions().find_map(|extension| match extension {
+            Extension::GroupNotice(sealed) => Some(sealed),
+            _ => None,
+        })
     }
 
     pub fn decode_alias_ids(&self) -> Option<[HeaderId; 2]> {
@@ -178,6 +202,10 @@ pub(crate) enum Extension {
     Attributes(Attributes),
     /// Those of the messages in these [`Purpose::Copies`] that do not have the default.
     CopiedAttributes(Vec<(HeaderId, Attributes)>),
+    /// Makes a [`Purpose::Message`] one to a group.
+    Group(GroupHeader),
+    /// An encrypted notice about a group's members, beside [`Notice::EMPTY`].
+    GroupNotice(SealedBox),
 }
 
 impl Extension {
@@ -248,7 +276,7 @@ impl Original {
 }
 
 /// The content key as an Olm message to one device.
-#[derive(Serialize, Deserialize)]
+#[derive(Clone, Serialize, Deserialize)]
 pub(crate) struct WrappedKey {
     pub device: DeviceId,
     pub session_tag: SessionTag,

@@ -91,6 +91,30 @@ impl Notice {
         }
     }
 
+    /// Lists the ids of the receiving account's messages.
+    pub fn list_receiver_ids(&mut self) -> Vec<&mut HeaderId> {
+        match self {
+            Self::RepairRequest { original, .. } | Self::RepairAbandoned { original, .. } => {
+                vec![&mut original.id]
+            }
+            Self::OfferAnswer { shown, missing } => shown.iter_mut().chain(missing).collect(),
+            Self::Replayed { ids, .. } => ids.iter_mut().collect(),
+            Self::FirstRead { id } => vec![id],
+            _ => Vec::new(),
+        }
+    }
+
+    /// Lists the ids of the sending account's messages that a repair concerns.
+    pub fn list_sender_ids(&mut self) -> Vec<&mut HeaderId> {
+        match self {
+            Self::Offer { originals, .. } => {
+                originals.iter_mut().map(|original| &mut original.id).collect()
+            }
+            Self::RepairRefused { id, .. } => vec![id],
+            _ => Vec::new(),
+        }
+    }
+
     /// Returns whether the notice is the envelope's content. Any other is an extension beside [`Self::EMPTY`],
     /// so that a client that does not know it skips it.
     pub fn is_content(&self) -> bool {

@@ -5,8 +5,17 @@
 
 use vireo_protocol::{MessageKey, Timestamp};
 
-/// Like [`MessageKey::generate_after`], for a key that ends with `SUFFIX`.
+/// Like [`MessageKey::generate_after`], for an attempt that may follow a delivered one.
 pub(crate) fn generate_repetition_key(previous: MessageKey, now: Timestamp) -> MessageKey {
+    generate_marked_key(previous, now, REPETITION_SUFFIX)
+}
+
+/// Like [`MessageKey::generate_after`], for a message to a group. No envelope has this key.
+pub(crate) fn generate_group_key(previous: MessageKey, now: Timestamp) -> MessageKey {
+    generate_marked_key(previous, now, GROUP_SUFFIX)
+}
+
+fn generate_marked_key(previous: MessageKey, now: Timestamp, suffix: &[u8; 4]) -> MessageKey {
     let base = MessageKey::generate_after(previous, now);
     // Two restored copies of a profile must not generate the same key.
     let increment = u128::from(rand::random::<u32>() >> 8) + 1;
@@ -15,16 +24,22 @@ pub(crate) fn generate_repetition_key(previous: MessageKey, now: Timestamp) -> M
     if !key.is_valid() {
         key = MessageKey::new(Timestamp(base.timestamp().0 + 1), rand::random());
     }
-    key.0[12..].copy_from_slice(SUFFIX);
+    key.0[12..].copy_from_slice(suffix);
     key
 }
 
 /// Also holds for any other key with a probability of 2^-32.
 pub(crate) fn is_repetition_key(key: MessageKey) -> bool {
-    key.0.ends_with(SUFFIX)
+    key.0.ends_with(REPETITION_SUFFIX)
 }
 
-const SUFFIX: &[u8; 4] = b"rept";
+/// Also holds for any other key with a probability of 2^-32.
+pub(crate) fn is_group_key(key: MessageKey) -> bool {
+    key.0.ends_with(GROUP_SUFFIX)
+}
+
+const REPETITION_SUFFIX: &[u8; 4] = b"rept";
+const GROUP_SUFFIX: &[u8; 4] = b"grup";
 
 #[cfg(test)]
 mod tests {

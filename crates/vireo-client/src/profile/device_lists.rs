@@ -4,6 +4,7 @@ use rusqlite::Connection;
 use vireo_protocol::limits::MAX_LISTED_DEVICES;
 use vireo_protocol::{AccountId, Device, DeviceId, DeviceList, Signed, Timestamp};
 
+use super::groups::{end_chains_of_member, forget_chain_holder};
 use super::olm_sessions::retire_replaced_sessions;
 use super::sql::{Encoded, Statements};
 use crate::{Error, Result};
@@ -54,6 +55,15 @@ pub(crate) fn store_device_list(database: &Connection, devices: &Signed<DeviceLi
     }
     if stored.as_ref().is_none_or(|stored| stored.version < devices.version) {
         stored.iter().try_for_each(|stored| retire_replaced_sessions(database, stored, devices))?;
+        forget_chain_holder(database, devices.account)?;
+        // A recovery drops devices without revoking them.
+        if stored
+            .iter()
+            .flat_map(|stored| stored.iter_active())
+            .any(|device| !devices.is_active(device.id))
+        {
+            end_chains_of_member(database, devices.account)?;
+        }
         database.execute_cached(
             "INSERT INTO device_lists (account, devices) VALUES (?1, ?2) \
              ON CONFLICT DO UPDATE SET devices = ?2, refresh_failed_at = 0",
@@ -63,6 +73,7 @@ pub(crate) fn store_device_list(database: &Connection, devices: &Signed<DeviceLi
         database.execute_cached(sql, [devices.account.0])?;
     }
     if revocations.len() > known_count {
+        end_chains_of_member(database, devices.account)?;
         let newest = &revocations[revocations.len().saturating_sub(MAX_STORED_REVOCATIONS)..];
         let sql = "UPDATE device_lists SET revocations = ? WHERE account = ?";
         database.execute_cached(sql, (Encoded(newest), Encoded(devices.account)))?;

@@ -13,11 +13,13 @@ CREATE TABLE history_senders (
     -- 0 unless the entry is an edit.
     revision INTEGER NOT NULL,
     is_silent INTEGER NOT NULL,
+    -- The sender, or the address of the message's group.
+    conversation BLOB NOT NULL,
     PRIMARY KEY (incarnation, position)
 ) WITHOUT ROWID;
-CREATE INDEX history_senders_key ON history_senders (sender, key) WHERE revision = 0;
+CREATE INDEX history_senders_key ON history_senders (conversation, key) WHERE revision = 0;
 CREATE INDEX history_senders_id ON history_senders (message_id, revision);
-CREATE INDEX history_senders_unsilent ON history_senders (sender) WHERE revision = 0 AND NOT is_silent;
+CREATE INDEX history_senders_unsilent ON history_senders (conversation) WHERE revision = 0 AND NOT is_silent;
 
 -- For the messages in `outbox_queued` and `sent` that do not have the default attributes.
 CREATE TABLE sent_attributes (

@@ -6,6 +6,7 @@
 pub(crate) mod addressees;
 pub(crate) mod attributes;
 pub(crate) mod contacts;
+pub(crate) mod deliveries;
 pub(crate) mod device_lists;
 pub(crate) mod dropped_outcomes;
 mod erasure;
@@ -19,9 +20,11 @@ mod format_5_tests;
 #[cfg(test)]
 mod format_6_tests;
 pub(crate) mod former_homes;
+pub(crate) mod groups;
 pub(crate) mod history;
 pub(crate) mod olm_sessions;
 pub(crate) mod outbox;
+pub(crate) mod parent_rows;
 pub(crate) mod properties;
 pub(crate) mod scan_cursor;
 pub(crate) mod sent;
@@ -30,6 +33,7 @@ pub(crate) mod space;
 pub(crate) mod sql;
 pub(crate) mod stored_entry;
 pub(crate) mod unsaved_erasure;
+pub(crate) mod uploads;
 
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -175,13 +179,17 @@ pub(crate) const MIGRATIONS: [&str; 7] = [
     include_str!("format_4.sql"),
     concat!(include_str!("format_5_sent.sql"), include_str!("format_5_repair.sql")),
     concat!(include_str!("format_6.sql"), include_str!("format_6_pages.sql")),
-    concat!(include_str!("format_7_keys.sql"), include_str!("format_7_conversations.sql")),
+    concat!(
+        include_str!("format_7_keys.sql"),
+        include_str!("format_7_conversations.sql"),
+        include_str!("format_7_groups.sql")
+    ),
 ];
 const FORMAT_VERSION: usize = MIGRATIONS.len();
 const DATABASE_FILE_NAME: &str = "profile.sqlite";
 /// Maximum wait for another process's transaction.
 const BUSY_TIMEOUT: Duration = Duration::from_secs(120);
-const MAX_CACHED_STATEMENTS: usize = 128;
+const MAX_CACHED_STATEMENTS: usize = 192;
 
 #[cfg(test)]
 mod tests {

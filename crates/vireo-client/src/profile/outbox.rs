@@ -8,6 +8,8 @@ use vireo_protocol::{
     AccountId, ApiError, DeviceId, Digest, Envelope, ErrorCode, MessageKey, Timestamp,
 };
 
+use super::deliveries::store_current_audience;
+
 use super::attributes::store_attributes;
 use super::properties::{Identity, Property};
 use super::sql::{Encoded, Statements};
@@ -15,8 +17,9 @@ use crate::draft::Saved;
 use crate::message_id::HeaderId;
 use crate::payload::Original;
 use crate::payload::attributes::{Attributes, Expiry};
+use crate::payload::group::{RecordId, RecordSummary};
 use crate::payload::notice::Notice;
-use crate::{Draft, Error, Result};
+use crate::{Draft, Error, GroupId, Result};
 
 pub(crate) type RowId = i64;
 
@@ -33,6 +36,16 @@ pub(crate) enum Job {
         device: DeviceId,
     },
     Copies(Copies),
+    Group(GroupId, GroupJob),
+}
+
+/// A notice about the members of a group. Its content is that of the time at which it is sealed.
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) enum GroupJob {
+    Records { ids: Vec<RecordId>, summary: Option<RecordSummary>, is_invitation: bool },
+    Request,
+    Dispute,
+    Omission(MessageKey),
 }
 
 /// Sent messages for other devices of this account.
@@ -48,6 +61,8 @@ pub(crate) struct QueuedRow {
     pub id: RowId,
     pub message_id: HeaderId,
     pub job: Option<Job>,
+    /// Whether the row is the delivery of a message to a group.
+    pub is_delivery: bool,
     /// Set if the message may have been sent before. It is then only for the addressees of this key.
     pub addressee_key: Option<MessageKey>,
     /// Whether the message may have been sent before although it has no `addressee_key`.
@@ -116,6 +131,9 @@ pub(crate) fn insert_draft_with_id(
         edit: None,
     };
     store_attributes(database, message_id, attributes)?;
+    if let Some(group) = GroupId::from_address(draft.recipient) {
+        store_current_audience(database, group, message_id)?;
+    }
     Ok(Ok((id, message_id)))
 }
 
@@ -177,9 +195,12 @@ pub(crate) fn queue_job(
     content: &[u8],
 ) -> Result<RowId> {
     // No answer would reveal the loss of these notices.
-    let repeat_for =
-        matches!(job, Job::Notice(Notice::RepairAbandoned { .. } | Notice::Deleted { .. }))
-            .then_some(recipient.0);
+    let repeat_for = matches!(
+        job,
+        Job::Notice(Notice::RepairAbandoned { .. } | Notice::Deleted { .. })
+            | Job::Group(_, GroupJob::Records { .. } | GroupJob::Omission(_))
+    )
+    .then_some(recipient.0);
     let sql = "INSERT INTO outbox (job, repeat_for) VALUES (?, ?)";
     database.execute_cached(sql, (Encoded(job), repeat_for))?;
     let id = database.last_insert_rowid();
@@ -261,14 +282,18 @@ pub(crate) fn load_queued_row(
     recipient: AccountId,
     after: RowId,
 ) -> Result<Option<QueuedRow>> {
-    let sql = "SELECT id, message_id, job, addressee_key, content
+    let sql =
+        "SELECT id, message_id, job, addressee_key, content, job IS NULL AND parent_id IS NOT NULL
                FROM outbox_queued CROSS JOIN outbox USING (id)
                WHERE recipient = ? AND id > ? ORDER BY id LIMIT 1";
-    let mut rows = database.query_rows::<(RowId, Option<_>, Option<Encoded<Job>>, Option<_>, _)>(
-        sql,
-        (recipient.0, after),
-    )?;
-    let Some((id, message_id, job, addressee_key, content)) = rows.pop() else { return Ok(None) };
+    let mut rows = database
+        .query_rows::<(RowId, Option<_>, Option<Encoded<Job>>, Option<_>, _, _)>(
+            sql,
+            (recipient.0, after),
+        )?;
+    let Some((id, message_id, job, addressee_key, content, is_delivery)) = rows.pop() else {
+        return Ok(None);
+    };
     let message_id = match message_id {
         Some(bytes) => HeaderId(bytes),
         None => derive_format_3_id(database, id)?,
@@ -277,6 +302,7 @@ pub(crate) fn load_queued_row(
         id,
         message_id,
         job: job.map(|job| job.0),
+        is_delivery,
         addressee_key: addressee_key.map(MessageKey).filter(|key| *key != ALL_ADDRESSEES),
         is_restored: addressee_key == Some(ALL_ADDRESSEES.0),
         content,
@@ -298,6 +324,19 @@ pub(crate) fn store_envelope(
     let sql = "INSERT INTO outbox_sealed VALUES (?, ?, ?, ?)";
     database.execute_cached(sql, (id, envelope.message.key.0, incarnation, Encoded(envelope)))?;
     Ok(())
+}
+
+/// Finishes the queued row `id` without a result. It keeps its idempotency key, so that a repeated call does not
+/// send the message after all.
+pub(crate) fn cancel_row(database: &Connection, id: RowId) -> Result<()> {
+    database.execute_cached("DELETE FROM outbox_queued WHERE id = ?", [id])?;
+    database.execute_cached("UPDATE outbox SET finished_at = 0 WHERE id = ?", [id]).map(drop)
+}
+
+/// Returns whether the outbox answers the refusal of a job by sending it again under another key.
+pub(crate) fn is_repeated_after(code: ErrorCode) -> bool {
+    use ErrorCode::{KeyInFuture, KeyOutOfOrder, KeyTooOld, StaleIncarnation};
+    matches!(code, StaleIncarnation | KeyInFuture | KeyOutOfOrder | KeyTooOld)
 }
 
 /// Lets [`find_job`] find row `id` by `key`.

@@ -10,6 +10,7 @@ use super::dropped_outcomes::take_early_failure;
 use super::space::ROW_BYTES;
 use super::sql::{Encoded, Statements};
 use super::unsaved_erasure::DeletedRows;
+use crate::group_id::ADDRESS_PREFIX;
 use crate::message_id::HeaderId;
 use crate::payload::repetition_keys::is_repetition_key;
 use crate::{Result, SentStatus};
@@ -136,8 +137,8 @@ pub(crate) fn load_record(
     key: MessageKey,
     has_content: bool,
 ) -> Result<Option<SentRecord>> {
-    let sql = "SELECT message_id, recipient, status, iif(?, content, NULL)
-               FROM sent LEFT JOIN sent_contents USING (id) WHERE key = ?";
+    let sql = "SELECT message_id, recipient, status, iif(?, content, NULL) FROM sent
+               LEFT JOIN sent_contents ON sent_contents.id = coalesce(parent_id, sent.id) WHERE key = ?";
     let row = database.query_rows::<(_, _, _, Option<Vec<u8>>)>(sql, (has_content, key.0))?.pop();
     Ok(row.map(|(Encoded(id), Encoded(recipient), Encoded(status), content)| SentRecord {
         id,
@@ -203,9 +204,9 @@ pub(crate) fn list_pending_messages(
 ) -> Result<Vec<(AccountId, MessageKey)>> {
     let rows = database.query_rows(
         "SELECT recipient, key FROM sent INDEXED BY sent_pending
-         WHERE status = x'00' AND (recipient, key) > (?, ?)
+         WHERE status = x'00' AND (recipient, key) > (?, ?) AND substr(recipient, 1, 8) != ?
          AND NOT EXISTS (SELECT 1 FROM unsaved WHERE id = sent.id) ORDER BY recipient, key LIMIT ?",
-        (recipient.0, key.0, MAX_PAGE_ROWS),
+        (recipient.0, key.0, ADDRESS_PREFIX, MAX_PAGE_ROWS),
     )?;
     Ok(rows.into_iter().map(|(Encoded(recipient), Encoded(key))| (recipient, key)).collect())
 }
@@ -218,8 +219,8 @@ pub(crate) fn list_unreported_failures(
     let rows = database.query_rows(
         "SELECT recipient, key, status FROM sent WHERE device IS NULL AND NOT is_reported
          AND status NOT IN (x'00', x'01')
-         AND NOT (status = x'03' AND key IN (SELECT key FROM dropped_outcomes))",
-        [],
+         AND (substr(recipient, 1, 8) != ? OR NOT EXISTS (SELECT 1 FROM sent AS delivery WHERE delivery.parent_id = sent.id))
+         AND NOT (status = x'03' AND key IN (SELECT key FROM dropped_outcomes))", [ADDRESS_PREFIX],
     )?;
     let decode_row = |(Encoded(recipient), Encoded(key), Encoded(status))| (recipient, key, status);
     Ok(rows.into_iter().map(decode_row).collect())
@@ -277,7 +278,7 @@ pub(crate) fn erase_deleted_records(database: &Connection) -> Result<bool> {
 pub(crate) fn delete_obsolete_records(database: &Connection, now: Timestamp) -> Result<()> {
     let oldest_key = MessageKey::new(now - MAX_RESEND_AGE, [0; 10]);
     let sql = "DELETE FROM sent WHERE key < ? AND is_erased AND status != x'00'
-               AND id < coalesce((SELECT min(id) FROM sent WHERE NOT is_deleted), 1 << 62)
+               AND (parent_id IS NOT NULL OR id < coalesce((SELECT min(id) FROM sent WHERE NOT is_deleted), 1 << 62))
                AND (recipient, message_id) NOT IN (SELECT recipient, message_id FROM offers)";
     database.execute_cached(sql, [oldest_key.0])?;
     // The copy of such a message may still arrive, so its forgotten failure counts as a gap.

@@ -37,6 +37,15 @@ enum Format6Kind {
 impl From<Format6Kind> for EntryKind {
     fn from(Format6Kind::Message { sender, device, key, content }: Format6Kind) -> Self {
         let id = MessageId::new(sender, key.into());
-        Self::Message { sender, device, key, content, id, expires_at: None, is_silent: false }
+        Self::Message {
+            sender,
+            device,
+            key,
+            content,
+            id,
+            expires_at: None,
+            is_silent: false,
+            group: None,
+        }
     }
 }

@@ -35,7 +35,7 @@ impl DeletedRows {
     pub fn contains_row(self, id: RowId, job: Option<&Job>) -> bool {
         match job {
             None => id <= self.last_message_id,
-            Some(Job::Notice(_)) => false,
+            Some(Job::Notice(_) | Job::Group(..)) => false,
             Some(_) => id <= self.last_job_id,
         }
     }

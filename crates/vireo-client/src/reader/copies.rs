@@ -13,9 +13,12 @@ use crate::payload::Payload;
 use crate::payload::notice::Notice;
 use crate::peer::Peer;
 use crate::profile::attributes::store_attributes;
+use crate::profile::deliveries::store_current_audience;
+use crate::profile::groups::DetectedRestore;
 use crate::profile::outbox::{JOB_RETENTION, find_job, queue_notice};
+use crate::profile::properties::Property;
 use crate::profile::sent::{SentRecord, find_key, store_copied_record};
-use crate::{EntryKind, MessageId, Result, SentMessage};
+use crate::{EntryKind, GroupId, MessageId, Result, SentMessage};
 
 impl EntryReader<'_> {
     pub(super) fn open_copies(
@@ -41,6 +44,9 @@ impl EntryReader<'_> {
                 payload.has_copies_for(self.recipient.device)
             }
         };
+        if is_missing && device == self.recipient.device {
+            DetectedRestore.store(self.database)?;
+        }
         Ok(if is_missing {
             EntryKind::SentMessagesMissing { device, key }
         } else {
@@ -71,10 +77,13 @@ impl EntryReader<'_> {
                 let (id, is_edit) = (MessageId::new(account, target_id), attributes.edit.is_some());
                 messages.push(SentMessage {
                     id,
-                    recipient: record.recipient,
+                    recipient: record.recipient.into(),
                     key: record.key,
                     is_edit,
                 });
+                if let Some(group) = GroupId::from_address(record.recipient) {
+                    store_current_audience(database, group, record.id)?;
+                }
             }
             store_copied_record(database, record, device, self.cursor)?;
         }

@@ -12,9 +12,10 @@ use crate::conversations::index::resolve_target;
 use crate::crypto::opener::{OpenError, create_unreadable_error};
 use crate::message_id::HeaderId;
 use crate::payload::attributes::{Attributes, Edit};
+use crate::payload::group::GroupLabel;
 use crate::payload::{Header, Original, Payload};
 use crate::peer::Peer;
-use crate::{EntryKind, MessageId, Result};
+use crate::{EntryKind, GroupId, MessageId, Result};
 
 impl EntryReader<'_> {
     /// Inherited keys also open the resends of messages from before the link, which are history.
@@ -36,9 +37,10 @@ impl EntryReader<'_> {
         key: MessageKey,
         payload: &Payload,
         content: Result<Bytes, OpenError>,
+        label: Option<&GroupLabel>,
     ) -> Result<EntryKind, OpenError> {
         let (header, is_addressee) =
-            (payload.decode_header(), payload.has_key_for(self.recipient.device));
+            (payload.decode_header(), payload.is_addressed_to(self.recipient.device));
         let earlier_result = self.replay.and_then(|replay| replay.get_earlier_result(self.cursor));
         if let Some(Header { id, original_key: None, token: None, .. }) = header
             && is_addressee
@@ -56,13 +58,15 @@ impl EntryReader<'_> {
                     crate::MAX_CONTENT_BYTES,
                 )
                 .map_err(create_unreadable_error)?;
-                let original = header
+                let mut original = header
                     .map_or(Original { id: key.into(), key }, |header| header.to_original(key));
+                original.key = label.map_or(original.key, |label| label.key.min(key));
                 let kind = self.create_content_entry(
                     peer,
                     original,
                     payload.decode_attributes(),
                     content,
+                    label.map(|label| label.group),
                 )?;
                 return Ok(self.accept_entry(header.map(|header| header.id), kind)?);
             }
@@ -105,18 +109,36 @@ impl EntryReader<'_> {
         Original { id, key }: Original,
         attributes: Attributes,
         content: Bytes,
+        group: Option<GroupId>,
     ) -> Result<EntryKind> {
         let database = self.database;
         self.has_expiries |= schedule_expiry(database, sender, id, attributes)?;
         let mut kind = match attributes.edit {
             Some(Edit { target, revision }) => {
                 let id = MessageId::new(sender, resolve_target(database, sender, target)?);
-                EntryKind::Edited { sender, device, key, content, id, revision: revision.max(1) }
+                EntryKind::Edited {
+                    sender,
+                    device,
+                    key,
+                    content,
+                    id,
+                    revision: revision.max(1),
+                    group,
+                }
             }
             None => {
                 let (id, expires_at) = (MessageId::new(sender, id), attributes.get_expiry_time());
                 let is_silent = attributes.is_silent;
-                EntryKind::Message { sender, device, key, content, id, expires_at, is_silent }
+                EntryKind::Message {
+                    sender,
+                    device,
+                    key,
+                    content,
+                    id,
+                    expires_at,
+                    is_silent,
+                    group,
+                }
             }
         };
         if let Some(id) = kind.get_message_id()

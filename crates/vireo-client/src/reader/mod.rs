@@ -4,6 +4,7 @@ mod copies;
 pub(crate) mod deferred;
 mod deletions;
 mod flows;
+mod groups;
 mod messages;
 mod notices;
 mod order;
@@ -20,6 +21,7 @@ use self::replay::{Replay, has_reached};
 use crate::conversations::expiry::erase_expired_messages;
 use crate::crypto::opener::{OpenError, Opener, create_unreadable_error};
 use crate::device_changes::{apply_changes, is_removal_known};
+use crate::groups::exchange::Reading;
 use crate::message_id::HeaderId;
 use crate::payload::notice::Notice;
 use crate::payload::{Payload, Purpose};
@@ -66,6 +68,8 @@ pub(crate) struct EntryReader<'a> {
     has_erased: bool,
     /// Whether it has stored a disappearing message.
     has_expiries: bool,
+    /// Whether it may have queued a row that the outbox should send at once.
+    pub has_queued_rows: bool,
 }
 
 impl<'a> EntryReader<'a> {
@@ -90,6 +94,7 @@ impl<'a> EntryReader<'a> {
             range_ends: HashMap::new(),
             has_erased: false,
             has_expiries: false,
+            has_queued_rows: false,
         })
     }
 
@@ -144,6 +149,7 @@ impl<'a> EntryReader<'a> {
                 if decode::<Payload>(&envelope.message.ciphertext).is_ok_and(|payload| {
                     payload.purpose == Purpose::Message
                         || matches!(payload.decode_notice(), Ok(Notice::Deleted { .. }))
+                        || payload.decode_group_notice().is_some()
                 }) =>
             {
                 self.convert_event(event, signature)
@@ -220,10 +226,17 @@ impl<'a> EntryReader<'a> {
                     _ => Ok(EntryKind::DeviceLinked { device }),
                 }
             }
-            Purpose::Notice => self.open_notice(peer, message.key, &payload),
+            Purpose::Notice => match payload.decode_group_notice() {
+                Some(sealed) => {
+                    let reading =
+                        if self.is_scanned { Reading::HistoryAfterScan } else { Reading::History };
+                    self.open_group_notice(peer, &sealed, reading)
+                }
+                None => self.open_notice(peer, message.key, &payload),
+            },
             Purpose::Copies => {
                 let content = self.opener.decrypt_content(message, &payload, identity_key);
-                self.open_copies(peer, message.key, &payload, content)
+                self.open_copies(peer, message.key, &payload, content.map(|(content, _)| content))
             }
             Purpose::Message => {
                 let content = if self.is_resend_for_another_device(peer, &payload)? {
@@ -231,7 +244,18 @@ impl<'a> EntryReader<'a> {
                 } else {
                     self.opener.decrypt_content(message, &payload, identity_key)
                 };
-                let entry = self.open_content(peer, message.key, &payload, content);
+                let entry = match content {
+                    Ok((content, Some(label))) => {
+                        self.open_group_content(peer, message.key, &payload, content, &label)
+                    }
+                    content => self.open_content(
+                        peer,
+                        message.key,
+                        &payload,
+                        content.map(|(content, _)| content),
+                        None,
+                    ),
+                };
                 let is_new = matches!(entry, Ok(EntryKind::Message { .. }));
                 self.update_read_range(peer, message.key, &payload, is_new)?;
                 entry

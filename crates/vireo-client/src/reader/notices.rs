@@ -6,10 +6,13 @@ use super::EntryReader;
 use super::deferred::take_deferred_entry;
 use crate::crypto::opener::{OpenError, create_unreadable_error};
 use crate::device_changes::is_removal_known;
+use crate::groups::exchange::Reading;
 use crate::payload::notice::Notice;
 use crate::payload::{Payload, Purpose};
 use crate::peer::Peer;
+use crate::profile::deliveries::convert_to_local_id;
 use crate::profile::former_homes::record_archive;
+use crate::profile::groups::forget_chain_holder;
 use crate::{EntryKind, Result};
 
 impl EntryReader<'_> {
@@ -26,7 +29,10 @@ impl EntryReader<'_> {
         if payload.purpose != Purpose::Notice {
             return Ok(false);
         }
-        let notice = payload.decode_notice().map_err(create_unreadable_error)?;
+        if let Some(sealed) = payload.decode_group_notice() {
+            return self.open_group_notice(peer, &sealed, Reading::Scan).map(|_| false);
+        }
+        let notice = self.decode_notice(peer, &payload)?;
         if !notice.is_handled_by_scan(self.recipient.device) {
             return Ok(false);
         }
@@ -46,7 +52,7 @@ impl EntryReader<'_> {
         key: MessageKey,
         payload: &Payload,
     ) -> Result<EntryKind, OpenError> {
-        let mut notice = payload.decode_notice().map_err(create_unreadable_error)?;
+        let mut notice = self.decode_notice(peer, payload)?;
         if let Notice::Offer { originals, .. } = &mut notice {
             originals.iter_mut().for_each(|original| *original = original.replace_future_key(key));
         }
@@ -85,11 +91,21 @@ impl EntryReader<'_> {
         }
     }
 
+    /// Replaces the id of each message to a group with that of its delivery to `peer`.
+    fn decode_notice(&self, peer: Peer, payload: &Payload) -> Result<Notice, OpenError> {
+        let mut notice = payload.decode_notice().map_err(create_unreadable_error)?;
+        for id in notice.list_receiver_ids() {
+            *id = convert_to_local_id(self.database, peer.account, *id)?;
+        }
+        Ok(notice)
+    }
+
     /// Does the work of a notice for which [`Notice::is_handled_by_scan`] holds.
     fn answer_notice(&mut self, peer: Peer, notice: &Notice) -> Result<()> {
         let is_request = notice.is_request_to(self.recipient.device);
         if is_request {
             self.opener.record_session_request(peer);
+            forget_chain_holder(self.database, peer.account)?;
         }
         let repairs = self.to_repairs();
         match *notice {

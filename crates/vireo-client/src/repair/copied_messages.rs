@@ -13,12 +13,15 @@ use crate::profile::device_lists::load_own_device_list;
 use crate::profile::outbox::queue_notice;
 use crate::profile::sent::{SentRecord, raise_status};
 use crate::profile::sql::Statements;
-use crate::{EntryKind, RepairFailure, Result, SentStatus};
+use crate::{EntryKind, GroupId, RepairFailure, Result, SentStatus};
 
 impl Repairs<'_> {
     /// Handles stored `records` from an envelope of this account's `incarnation`.
     pub fn track_copies(self, mut records: Vec<SentRecord>, incarnation: u64) -> Result<()> {
-        records.retain(|record| record.content.is_some());
+        // Only the sending device knows the deliveries of a message to a group.
+        records.retain(|record| {
+            record.content.is_some() && GroupId::from_address(record.recipient).is_none()
+        });
         records.sort_by_key(|record| record.recipient);
         for group in records.chunk_by(|first, second| first.recipient == second.recipient) {
             let recovered_at = self.record_copy_recipient(group[0].recipient)?;

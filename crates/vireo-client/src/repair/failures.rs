@@ -11,7 +11,7 @@ use crate::omitted_copies::{create_omission_entry, is_key_forgotten};
 use crate::payload::Original;
 use crate::payload::notice::{KeyRange, Notice};
 use crate::peer::Peer;
-use crate::profile::outbox::{Job, find_job, queue_notice, repeat_notices};
+use crate::profile::outbox::{Job, find_job, queue_job, queue_notice, repeat_notices};
 use crate::profile::sent::{
     find_key, list_unreported_failures, load_record, mark_reported, qualify_failure, raise_status,
 };
@@ -136,7 +136,11 @@ impl Repairs<'_> {
             Job::Notice(notice) if status == SentStatus::Unknown => {
                 queue_notice(self.database, recipient, notice)?;
             }
-            Job::Notice(_) | Job::Copies(_) => {}
+            job @ Job::Group(..) if status == SentStatus::Unknown => {
+                queue_job(self.database, recipient, &job, &[])?;
+            }
+            // The next message starts an exchange of the records that have expired.
+            Job::Notice(_) | Job::Copies(_) | Job::Group(..) => {}
         }
         Ok(EntryKind::Control)
     }

@@ -13,6 +13,7 @@ use super::Repairs;
 use crate::message_id::HeaderId;
 use crate::payload::Original;
 use crate::peer::Peer;
+use crate::profile::deliveries::convert_to_local_id;
 use crate::profile::sent::find_key;
 use crate::profile::sql::{Encoded, Statements};
 use crate::{Result, SentStatus};
@@ -28,6 +29,7 @@ pub(crate) struct LoggedResends {
 impl Repairs<'_> {
     /// Returns whether the profile has no trace of the message `id`.
     pub fn is_unknown_message(self, recipient: AccountId, id: HeaderId) -> Result<bool> {
+        let id = convert_to_local_id(self.database, recipient, id)?;
         Ok(find_key(self.database, recipient, id)?.is_none() && !self.is_queued(recipient, id)?)
     }
 

@@ -64,7 +64,8 @@ impl Repairs<'_> {
         let addressees = Addressees::load(self.database, account)?;
         for &id in ids {
             let mut rows = self.database.query_rows(
-                "SELECT key, coalesce(addressee_key, key) FROM sent CROSS JOIN sent_contents USING (id)
+                "SELECT key, coalesce(addressee_key, key) FROM sent
+             CROSS JOIN sent_contents ON sent_contents.id = coalesce(parent_id, sent.id)
                  WHERE message_id = ?1 AND recipient = ?2 AND device IS NULL AND status = x'01'
                  AND NOT EXISTS (SELECT 1 FROM offers WHERE recipient = ?2 AND message_id = ?1)",
                 (id.0, account.0),
@@ -87,7 +88,8 @@ impl Repairs<'_> {
     /// carry a prekey, which their home may not have yet.
     pub fn offer_to_omitted_devices(self, reader: Peer, id: HeaderId) -> Result<()> {
         let mut rows = self.database.query_rows::<(_, Encoded<Vec<DeviceId>>)>(
-            "SELECT addressee_key, resent_to FROM sent CROSS JOIN sent_contents USING (id)
+            "SELECT addressee_key, resent_to FROM sent
+             CROSS JOIN sent_contents ON sent_contents.id = coalesce(parent_id, sent.id)
              WHERE message_id = ? AND recipient = ? AND device IS NULL AND addressee_key IS NOT NULL",
             (id.0, reader.account.0),
         )?;

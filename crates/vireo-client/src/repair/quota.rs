@@ -21,7 +21,7 @@ struct Total {
 
 impl Repairs<'_> {
     /// Returns whether a notice of any size may be sent to `account`.
-    pub(super) fn has_quota(self, account: AccountId) -> Result<bool> {
+    pub fn has_quota(self, account: AccountId) -> Result<bool> {
         Ok(self.has_hourly_quota(account, RESERVE_BYTES)? && self.has_weekly_quota(account, 0)?)
     }
 
@@ -55,7 +55,7 @@ impl Repairs<'_> {
     }
 
     /// Charges a notice with `list_length` bytes of ids. Each KiB counts as a further envelope.
-    pub(super) fn charge_quota(self, account: AccountId, list_length: usize) -> Result<()> {
+    pub fn charge_quota(self, account: AccountId, list_length: usize) -> Result<()> {
         self.add_costs(account, list_length, 1 + list_length / ENVELOPE_BYTES)
     }
 

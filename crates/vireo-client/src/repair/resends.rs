@@ -67,7 +67,8 @@ impl Repairs<'_> {
         if let Err(reason) = self.check_resend(requester, original.id, None)? {
             return self.cancel_resend(requester, original, reason).map(|()| None);
         }
-        let sql = "SELECT key, content FROM sent CROSS JOIN sent_contents USING (id) WHERE message_id = ?";
+        let sql = "SELECT key, content FROM sent
+                   CROSS JOIN sent_contents ON sent_contents.id = coalesce(parent_id, sent.id) WHERE message_id = ?";
         let (key, content): (_, Vec<u8>) =
             self.database.prepare_cached(sql)?.query_row([original.id.0], |row| row.try_into())?;
         let job = Job::Resend { original, device: requester.device };
@@ -80,7 +81,8 @@ impl Repairs<'_> {
         let rows = self.database.query_rows::<(Encoded<Peer>, _, _, _)>(
             "SELECT requester, message_id, original_key, coalesce(length(content), 0)
              FROM resends INDEXED BY resends_due LEFT JOIN sent USING (message_id)
-             LEFT JOIN sent_contents USING (id) WHERE is_due ORDER BY requester, original_key",
+             
+             LEFT JOIN sent_contents ON sent_contents.id = coalesce(parent_id, sent.id) WHERE is_due ORDER BY requester, original_key",
             [],
         )?;
         let mut due = Vec::new();

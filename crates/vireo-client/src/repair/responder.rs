@@ -10,6 +10,7 @@ use crate::payload::notice::Notice;
 use crate::payload::{Original, RepairToken};
 use crate::peer::Peer;
 use crate::profile::addressees::Addressees;
+use crate::profile::deliveries::GroupMessage;
 use crate::profile::outbox::{Copies, Job, find_job, queue_notice};
 use crate::profile::properties::{Identity, Property};
 use crate::profile::sent::{MAX_RESEND_AGE, find_key, load_status, raise_status};
@@ -127,18 +128,26 @@ impl Repairs<'_> {
         token: Option<RepairToken>,
     ) -> Result<Result<Vec<DeviceId>, RepairFailure>> {
         let database = self.database;
-        let mut rows = database.query_rows::<(Encoded<MessageKey>, _, Encoded<Vec<DeviceId>>, bool)>(
-            "SELECT key, coalesce(addressee_key, key), resent_to, id IN (SELECT id FROM sent_contents)
+        let mut rows = database
+            .query_rows::<(Encoded<MessageKey>, _, Encoded<Vec<DeviceId>>, bool)>(
+                "SELECT key, coalesce(addressee_key, key), resent_to,
+                    coalesce(parent_id, id) IN (SELECT id FROM sent_contents)
              FROM sent WHERE message_id = ? AND recipient = ? AND device IS NULL",
-            (id.0, account.0),
-        )?;
+                (id.0, account.0),
+            )?;
         let Some((Encoded(key), Encoded(addressee_key), Encoded(resent_to), has_content)) =
             rows.pop()
         else {
             return Ok(Err(RepairFailure::NotStored));
         };
-        let has_token = Identity::load(database)?
-            .is_some_and(|identity| token == Some(RepairToken::derive(&identity.device_seed, id)));
+        let message = GroupMessage::load_by_delivery(database, account, id)?;
+        if !message.map_or(Ok(true), |message| message.may_send_to(database, account))? {
+            return Ok(Err(RepairFailure::NotPermitted));
+        }
+        let wire_id = message.map_or(id, |message| message.id);
+        let has_token = Identity::load(database)?.is_some_and(|identity| {
+            token == Some(RepairToken::derive(&identity.device_seed, wire_id))
+        });
         let addressees = Addressees::load(database, account)?;
         let is_addressee = addressees.list_devices(addressee_key, &resent_to).contains(&device);
         // A copy of the reader's profile could pass the token to a device that it has added.

@@ -1,7 +1,8 @@
 //! Times every operation through every interface, on a federation that it starts:
-//! `operations VIREO_BINARY [socket] [http] [library] [cli] [many-devices]`.
+//! `operations VIREO_BINARY [socket] [http] [library] [cli] [groups] [many-devices]`.
 
 mod cli;
+mod groups;
 mod http;
 mod library;
 mod socket;
@@ -39,6 +40,9 @@ async fn main() -> Result<()> {
     }
     if is_selected("cli") {
         cli::measure_operations(&cluster, &binary, &directory.path().join("cli")).await?;
+    }
+    if is_selected("groups") {
+        groups::measure_operations(&cluster, &binary, &directory.path().join("groups")).await?;
     }
     if is_selected("many-devices") {
         socket::measure_many_devices(&cluster).await?;

@@ -8,7 +8,7 @@ use vireo_client::{AccountInfo, Client};
 use vireo_config::{read_text_file, write_private_file};
 
 use super::passphrase::PassphraseOption;
-use super::{Group, Invocation};
+use super::{Invocation, Subcommands};
 
 #[derive(clap::Subcommand)]
 pub(crate) enum Command {
@@ -71,10 +71,13 @@ pub(crate) struct KeyFile {
     passphrase: PassphraseOption,
 }
 
-pub(super) async fn run_command(group: Group<Command>, invocation: &Invocation) -> Result<()> {
+pub(super) async fn run_command(
+    subcommands: Subcommands<Command>,
+    invocation: &Invocation,
+) -> Result<()> {
     let directory = &invocation.profile_directory;
     let on_progress = |progress| invocation.show_progress(progress);
-    let client = match group.command {
+    let client = match subcommands.command {
         Command::Create { relay, invite } => {
             let create = Client::create(directory, &relay, invite, &on_progress);
             invocation.wait_for("the registration", create).await?

@@ -4,7 +4,9 @@ use anyhow::Result;
 use bytes::Bytes;
 use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
-use vireo_client::{AccountId, Client, Cursor, Draft, EntryKind, MessageStatus, Outgoing};
+use vireo_client::{
+    Client, ConversationId, Cursor, Draft, EntryKind, GroupId, MessageStatus, Outgoing,
+};
 
 use super::Invocation;
 use super::contact::Contacts;
@@ -22,7 +24,7 @@ pub(super) async fn run_chat(arguments: Arguments, invocation: &Invocation) -> R
     let output = invocation.output;
     let client = invocation.open_client().await?;
     let contacts = Contacts::load(client).await?;
-    let peer = contacts.resolve_account(&arguments.account)?;
+    let peer = contacts.resolve_recipient(&arguments.account)?;
     output.print_note(
         "Enter sends a line and Ctrl-D ends the chat. ✓ saved, ✓✓ delivered, ✗ expired.",
     );
@@ -36,7 +38,7 @@ pub(super) async fn run_chat(arguments: Arguments, invocation: &Invocation) -> R
             line = lines.next(), if unresolved.len() < MAX_UNRESOLVED_MESSAGES => {
                 let Some(line) = line.transpose()? else { break };
                 if !line.is_empty() {
-                    for outgoing in client.enqueue(vec![Draft::new(peer, line.clone())]).await? {
+                    for outgoing in client.enqueue(vec![Draft::new(peer.to_address(), line.clone())]).await? {
                         unresolved.push(print_marks(invocation, client, outgoing, line.clone()));
                     }
                 }
@@ -93,18 +95,23 @@ async fn print_marks(
 }
 
 /// Returns whether an entry concerns `peer` or the whole account.
-fn is_shown(kind: &EntryKind, peer: AccountId) -> bool {
+fn is_shown(kind: &EntryKind, conversation: ConversationId) -> bool {
+    let peer = conversation.to_address();
     match *kind {
-        EntryKind::Message { sender: account, .. }
-        | EntryKind::Edited { sender: account, .. }
-        | EntryKind::Unreadable { claimed_sender: account, .. }
+        EntryKind::Message { sender, group, .. } | EntryKind::Edited { sender, group, .. } => {
+            group.map_or(sender, GroupId::to_address) == peer
+        }
+        EntryKind::GroupChanged { group, .. }
+        | EntryKind::GroupMessagesMissing { group, .. }
+        | EntryKind::GroupMessageRefused { group, .. } => group.to_address() == peer,
+        EntryKind::Unreadable { claimed_sender: account, .. }
         | EntryKind::Expired { recipient: account, .. }
         | EntryKind::Unknown { recipient: account, .. }
         | EntryKind::SendFailed { recipient: account, .. } => account == peer,
         EntryKind::RepairFailed { sender, recipient, .. } => sender == peer || recipient == peer,
         EntryKind::Deleted { sender, is_for_everyone, .. } => sender == peer && is_for_everyone,
         EntryKind::Sent { ref messages, .. } => {
-            messages.iter().any(|message| message.recipient == peer)
+            messages.iter().any(|message| message.recipient == conversation)
         }
         EntryKind::Control | EntryKind::Erased { .. } => false,
         _ => true,

@@ -4,9 +4,9 @@ use std::collections::{BTreeMap, HashMap};
 
 use anyhow::Result;
 use serde_json::json;
-use vireo_client::{AccountId, Client};
+use vireo_client::{AccountId, Client, ConversationId, GroupId};
 
-use super::{Group, Invocation};
+use super::{Invocation, Subcommands};
 use crate::error::CodedError;
 
 #[derive(clap::Subcommand)]
@@ -37,14 +37,17 @@ pub(crate) enum Command {
     },
 }
 
-pub(super) async fn run_command(group: Group<Command>, invocation: &Invocation) -> Result<()> {
+pub(super) async fn run_command(
+    subcommands: Subcommands<Command>,
+    invocation: &Invocation,
+) -> Result<()> {
     let client = invocation.open_client().await?;
     let contacts = Contacts::load(client).await?;
     let print_contact = |name: &str, account: &AccountId| {
         let value = json!({ "name": name, "account": account });
         invocation.output.print_result(&value, format_args!("{account}  {name}"))
     };
-    match &group.command {
+    match &subcommands.command {
         Command::Add { name, account } => {
             client.set_contact(name, *account).await?;
             print_contact(name, account)
@@ -61,7 +64,7 @@ pub(super) async fn run_command(group: Group<Command>, invocation: &Invocation) 
             contacts.accounts.iter().try_for_each(|(name, account)| print_contact(name, account))
         }
         Command::Block { account: name } | Command::Unblock { account: name } => {
-            let blocked = matches!(group.command, Command::Block { .. });
+            let blocked = matches!(subcommands.command, Command::Block { .. });
             let account = contacts.resolve_account(name)?;
             invocation.wait_for("the home", client.set_blocked(account, blocked)).await?;
             let text = format!("{} {name}", if blocked { "blocked" } else { "unblocked" });
@@ -94,8 +97,19 @@ impl Contacts {
         })
     }
 
+    /// Reads `text` as a contact name, an account id or a group id.
+    pub fn resolve_recipient(&self, text: &str) -> Result<ConversationId> {
+        if !self.accounts.contains_key(text)
+            && text.trim().to_ascii_lowercase().starts_with("group1")
+        {
+            return Ok(text.parse::<GroupId>()?.into());
+        }
+        self.resolve_account(text).map(ConversationId::from)
+    }
+
     /// Returns the contact name of `account`, or its id.
-    pub fn format_account(&self, account: AccountId) -> String {
-        self.names.get(&account).cloned().unwrap_or_else(|| account.to_string())
+    pub fn format_account(&self, account: impl Into<ConversationId>) -> String {
+        let account = account.into();
+        self.names.get(&account.to_address()).cloned().unwrap_or_else(|| account.to_string())
     }
 }

@@ -12,7 +12,7 @@ use crate::error::CodedError;
 
 #[derive(clap::Args)]
 pub(crate) struct Arguments {
-    /// Account id or contact name of the other person; `list` or nothing lists the conversations
+    /// Account id, contact name or group id; `list` or nothing lists the conversations
     account: Option<String>,
     /// Maximum number of messages or conversations [default: 50 messages, all conversations]
     #[arg(long)]
@@ -38,7 +38,7 @@ pub(super) async fn print_conversation(
     let Arguments { account, limit, mut before, offline, ids, mark_read } = arguments;
     let client = invocation.open_client().await?;
     let contacts = Contacts::load(client).await?;
-    let contact = match account.map(|name| (contacts.resolve_account(&name), name)) {
+    let contact = match account.map(|name| (contacts.resolve_recipient(&name), name)) {
         // A contact may be named `list`.
         Some((Err(_), name)) if name == "list" => None,
         resolved => resolved.map(|(contact, _)| contact).transpose()?,
@@ -100,24 +100,7 @@ fn format_message(
     }
     let mut author = contacts.format_account(*sender).to_string();
     if let Some(status) = *status {
-        let (name, reason) = match status {
-            SentStatus::Pending => ("pending", None),
-            SentStatus::Delivered => ("delivered", None),
-            SentStatus::Unknown => ("unknown", None),
-            SentStatus::Expired(reason) => {
-                ("expired", Some((json!(reason), describe_expiry(reason).to_owned())))
-            }
-            SentStatus::Refused(code) => ("refused", Some((json!(code), code.name().to_owned()))),
-            SentStatus::Unreadable(reason) => {
-                ("unreadable", Some((json!(reason), reason.to_string())))
-            }
-        };
-        value["status"] = name.into();
-        author = format!("you ({name})");
-        if let Some((reason, cause)) = reason {
-            value["reason"] = reason;
-            author = format!("you ({name}: {cause})");
-        }
+        author = format!("you ({})", add_status_fields(&mut value, status));
     }
     if *revision > 0 {
         author += " (edited)";
@@ -127,6 +110,24 @@ fn format_message(
         value,
         format!("{id}{}  {author}: {}", format_time(key.timestamp()), describe_content(content)),
     )
+}
+
+/// Adds `status` and its reason to `value`, and returns their description.
+pub(super) fn add_status_fields(value: &mut Value, status: SentStatus) -> String {
+    let (name, reason) = match status {
+        SentStatus::Pending => ("pending", None),
+        SentStatus::Delivered => ("delivered", None),
+        SentStatus::Unknown => ("unknown", None),
+        SentStatus::Expired(reason) => {
+            ("expired", Some((json!(reason), describe_expiry(reason).to_owned())))
+        }
+        SentStatus::Refused(code) => ("refused", Some((json!(code), code.name().to_owned()))),
+        SentStatus::Unreadable(reason) => ("unreadable", Some((json!(reason), reason.to_string()))),
+    };
+    value["status"] = name.into();
+    let Some((reason, cause)) = reason else { return name.to_owned() };
+    value["reason"] = reason;
+    format!("{name}: {cause}")
 }
 
 const DEFAULT_MESSAGE_COUNT: usize = 50;

@@ -5,7 +5,7 @@ use serde_json::json;
 use vireo_client::{AccountId, Client, DeviceId, LinkCode, PushSubscription};
 
 use super::account::show_account;
-use super::{Group, Invocation};
+use super::{Invocation, Subcommands};
 
 #[derive(clap::Subcommand)]
 pub(crate) enum Command {
@@ -43,9 +43,12 @@ pub(crate) enum Command {
     },
 }
 
-pub(super) async fn run_command(group: Group<Command>, invocation: &Invocation) -> Result<()> {
+pub(super) async fn run_command(
+    subcommands: Subcommands<Command>,
+    invocation: &Invocation,
+) -> Result<()> {
     let output = invocation.output;
-    match group.command {
+    match subcommands.command {
         Command::Link { account, relay } => link_device(invocation, account, &relay).await,
         Command::Approve { code, share_account_key } => {
             let request = invocation.open_client().await?.approve_link(&code, share_account_key);

@@ -191,6 +191,7 @@ pub(super) fn convert_error(error: anyhow::Error) -> anyhow::Error {
         Error::NoAccount(_) => {
             "; run `vireo account create --relay URL`, or pass another --profile"
         }
+        Error::UnknownGroup(_) => "; see `vireo group list`",
         Error::AccountExists(_) => "; see `vireo account show`, or pass another --profile",
         Error::LoginRefused(_) => "; if it was revoked, run `vireo device link` in a new profile",
         Error::RelayMisbehaved(_) => {

@@ -8,7 +8,7 @@ use vireo_client::{MessageId, Scope};
 
 use super::content::read_file;
 use super::status::StatusLine;
-use super::{Group, Invocation};
+use super::{Invocation, Subcommands};
 
 #[derive(clap::Subcommand)]
 pub(crate) enum Command {
@@ -46,10 +46,13 @@ pub(crate) enum ScopeName {
     Everyone,
 }
 
-pub(super) async fn run_command(group: Group<Command>, invocation: &Invocation) -> Result<()> {
+pub(super) async fn run_command(
+    subcommands: Subcommands<Command>,
+    invocation: &Invocation,
+) -> Result<()> {
     let client = invocation.open_client().await?;
     let goal = "the home's answer (the change stays in the outbox, and a later command sends it)";
-    match group.command {
+    match subcommands.command {
         Command::Edit { id, text, file } => {
             let content = match file {
                 Some(path) => read_file(&path)?,

@@ -6,6 +6,7 @@ mod contact;
 mod content;
 mod conversation;
 mod device;
+mod group;
 mod invocation;
 mod message;
 mod outbox;
@@ -22,27 +23,29 @@ use crate::Context;
 #[derive(clap::Subcommand)]
 pub(crate) enum Command {
     /// Create, show, move, recover or close the profile's account
-    Account(WithTimeout<Group<account::Command>>),
+    Account(WithTimeout<Subcommands<account::Command>>),
     /// Send an encrypted message
     Send(WithTimeout<send::Arguments>),
     /// Show whether a sent message has been delivered
     Status(WithTimeout<status::Arguments>),
     /// Fetch and print received messages
     Timeline(WithTimeout<timeline::Arguments>),
-    /// List the conversations, or print the messages to and from one contact, newest first
+    /// List the conversations, or print the messages of one contact or group, newest first
     Conversation(WithTimeout<conversation::Arguments>),
+    /// Create, join, change or list groups
+    Group(WithTimeout<Subcommands<group::Command>>),
     /// Edit or delete a message
-    Message(WithTimeout<Group<message::Command>>),
+    Message(WithTimeout<Subcommands<message::Command>>),
     /// List or cancel the messages that are not saved yet
-    Outbox(WithTimeout<Group<outbox::Command>>),
-    /// Exchange messages with one contact interactively
+    Outbox(WithTimeout<Subcommands<outbox::Command>>),
+    /// Exchange messages with one contact or group interactively
     Chat(WithTimeout<chat::Arguments>),
     /// Name or block other accounts
-    Contact(WithTimeout<Group<contact::Command>>),
+    Contact(WithTimeout<Subcommands<contact::Command>>),
     /// Report a sender to the operators of your relay and of its own
     Report(WithTimeout<report::Arguments>),
     /// Link, list or revoke the account's devices
-    Device(WithTimeout<Group<device::Command>>),
+    Device(WithTimeout<Subcommands<device::Command>>),
 }
 
 #[derive(clap::Args)]
@@ -54,7 +57,7 @@ pub(crate) struct WithTimeout<T: clap::Args> {
 }
 
 #[derive(clap::Args)]
-pub(crate) struct Group<T: clap::Subcommand> {
+pub(crate) struct Subcommands<T: clap::Subcommand> {
     #[command(subcommand)]
     command: T,
 }
@@ -68,6 +71,7 @@ pub(crate) async fn run_command(command: Command, context: &Context) -> anyhow::
         Command::Conversation(command) => {
             command.run(context, conversation::print_conversation).await
         }
+        Command::Group(command) => command.run(context, group::run_command).await,
         Command::Message(command) => command.run(context, message::run_command).await,
         Command::Outbox(command) => command.run(context, outbox::run_command).await,
         Command::Chat(command) => command.run(context, chat::run_chat).await,

@@ -2,10 +2,10 @@
 
 use anyhow::Result;
 use serde_json::json;
-use vireo_client::OutboxMessage;
+use vireo_client::{ConversationId, OutboxMessage};
 
 use super::contact::Contacts;
-use super::{Group, Invocation};
+use super::{Invocation, Subcommands};
 
 #[derive(clap::Subcommand)]
 pub(crate) enum Command {
@@ -18,9 +18,12 @@ pub(crate) enum Command {
     },
 }
 
-pub(super) async fn run_command(group: Group<Command>, invocation: &Invocation) -> Result<()> {
+pub(super) async fn run_command(
+    subcommands: Subcommands<Command>,
+    invocation: &Invocation,
+) -> Result<()> {
     let client = invocation.open_client().await?;
-    match group.command {
+    match subcommands.command {
         Command::List => {
             let (messages, contacts) = (client.list_outbox().await?, Contacts::load(client).await?);
             messages.iter().try_for_each(|message| print_message(invocation, &contacts, message))
@@ -43,7 +46,7 @@ fn print_message(
     let excerpt: String = String::from_utf8_lossy(excerpt).chars().take(EXCERPT_LENGTH).collect();
     let value = json!({
         "id": id,
-        "recipient": recipient,
+        "recipient": ConversationId::from(*recipient),
         "state": state,
         "message_key": key,
         "idempotency_key": idempotency_key,

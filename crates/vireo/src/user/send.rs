@@ -5,9 +5,10 @@ use std::time::Duration;
 
 use anyhow::Result;
 use bytes::Bytes;
+use futures_util::future::join_all;
 use futures_util::stream::{self, BoxStream, StreamExt};
 use tokio::sync::mpsc;
-use vireo_client::{AccountId, Client, Draft, Error, Outgoing};
+use vireo_client::{Client, ConversationId, Draft, Error, GroupStatus, Outgoing};
 
 use super::Invocation;
 use super::contact::Contacts;
@@ -20,12 +21,12 @@ use crate::error::ReportedError;
 #[command(group = clap::ArgGroup::new("content").required(true))]
 #[command(override_usage = "vireo send [OPTIONS] <ACCOUNT> <TEXT|--file <FILE>|--lines>")]
 pub(crate) struct Arguments {
-    /// Account id or contact name of the recipient
+    /// Account id, contact name or group id of the recipient
     account: String,
     /// Text of the message
     #[arg(group = "content")]
     text: Option<String>,
-    /// Send the content of this file (at most 244 KiB)
+    /// Send the content of this file (at most 244 KiB, or 16 KiB to a group)
     #[arg(long, group = "content")]
     file: Option<PathBuf>,
     /// Send each line of stdin as a message; the timeout applies to each
@@ -56,7 +57,21 @@ pub(super) async fn send_messages(arguments: Arguments, invocation: &Invocation)
     let contacts = Contacts::load(client).await?;
     let names = std::iter::once(&arguments.account).chain(&arguments.also_to);
     let recipients =
-        names.map(|name| contacts.resolve_account(name)).collect::<Result<Vec<_>>>()?;
+        names.map(|name| contacts.resolve_recipient(name)).collect::<Result<Vec<_>>>()?;
+    // The timeline may have an invitation that another device has accepted. The outbox reads it in any case
+    // before it sends, and also works offline.
+    if recipients.iter().any(|recipient| matches!(recipient, ConversationId::Group(_))) {
+        let is_current = async |recipient: &ConversationId| match *recipient {
+            ConversationId::Group(group) if !arguments.ephemeral => {
+                client.get_group(group).await.is_ok_and(|group| group.status == GroupStatus::Member)
+            }
+            ConversationId::Group(_) => false,
+            ConversationId::Account(_) => true,
+        };
+        if join_all(recipients.iter().map(is_current)).await.contains(&false) {
+            invocation.wait_for("the home", client.synchronize()).await?;
+        }
+    }
     let contents = match (&arguments.text, &arguments.file) {
         (Some(text), _) => stream::iter([Ok(text.clone().into())]).boxed(),
         (_, Some(path)) => stream::iter([read_file(path)]).boxed(),
@@ -89,7 +104,7 @@ pub(super) async fn send_messages(arguments: Arguments, invocation: &Invocation)
 async fn send_ephemerals(
     invocation: &Invocation,
     client: &Client,
-    recipients: &[AccountId],
+    recipients: &[ConversationId],
     mut contents: BoxStream<'static, Result<Bytes>>,
 ) -> Result<()> {
     while let Some(content) = contents.next().await.transpose()? {
@@ -108,9 +123,9 @@ async fn enqueue_contents(
     invocation: &Invocation,
     client: &Client,
     arguments: &Arguments,
-    recipients: &[AccountId],
+    recipients: &[ConversationId],
     contents: BoxStream<'static, Result<Bytes>>,
-    sender: mpsc::Sender<(AccountId, Outgoing)>,
+    sender: mpsc::Sender<(ConversationId, Outgoing)>,
 ) -> Result<()> {
     let mut batches = contents.enumerate().ready_chunks(MAX_BATCH_LINES);
     while let Some(batch) = batches.next().await {
@@ -118,7 +133,7 @@ async fn enqueue_contents(
         let input_result: Result<()> = batch.into_iter().try_for_each(|(line_index, content)| {
             let content = content?;
             drafts.extend(recipients.iter().map(|&recipient| Draft {
-                recipient,
+                recipient: recipient.to_address(),
                 content: content.clone(),
                 lifetime: arguments.lifetime,
                 is_silent: arguments.silent,
@@ -143,7 +158,7 @@ async fn enqueue_contents(
 async fn report_result(
     invocation: &Invocation,
     client: &Client,
-    recipient: AccountId,
+    recipient: ConversationId,
     outgoing: Outgoing,
     wait: bool,
 ) -> Result<()> {

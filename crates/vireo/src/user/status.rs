@@ -2,7 +2,7 @@
 
 use anyhow::Result;
 use serde::Serialize;
-use vireo_client::{AccountId, ExpiryReason, MessageId, MessageKey, MessageStatus};
+use vireo_client::{ConversationId, ExpiryReason, MessageId, MessageKey, MessageStatus};
 
 use super::Invocation;
 
@@ -26,7 +26,7 @@ pub(super) struct StatusLine {
     #[serde(skip_serializing_if = "Option::is_none")]
     reason: Option<ExpiryReason>,
     #[serde(skip_serializing_if = "Option::is_none")]
-    recipient: Option<AccountId>,
+    recipient: Option<ConversationId>,
     #[serde(skip_serializing_if = "Option::is_none")]
     message_id: Option<MessageId>,
 }
@@ -34,7 +34,7 @@ pub(super) struct StatusLine {
 impl StatusLine {
     pub fn new(
         message_key: MessageKey,
-        recipient: Option<AccountId>,
+        recipient: Option<ConversationId>,
         status: MessageStatus,
     ) -> Self {
         let (status, reason) = match status {

@@ -9,7 +9,8 @@ use base64::prelude::{BASE64_STANDARD, Engine};
 use bytes::Bytes;
 use serde_json::{Value, json};
 use vireo_client::{
-    Client, Cursor, Entry, EntryKind, EphemeralMessage, Error, MessageId, SentMessage, Timestamp,
+    AccountId, Client, ConversationId, Cursor, Entry, EntryKind, EphemeralMessage, Error,
+    GroupChange, GroupChangeKind, GroupId, MessageId, SentMessage, Timestamp,
 };
 
 use super::Invocation;
@@ -85,11 +86,15 @@ async fn print_ephemerals(
 ) -> Result<()> {
     let mut stream = client.stream_ephemerals();
     loop {
-        let EphemeralMessage { sender, device, content, .. } = stream.next_message().await?;
+        let EphemeralMessage { sender, device, content, group, .. } = stream.next_message().await?;
         let mut value = json!({ "kind": "ephemeral", "sender": sender, "device": device });
+        add_group_field(&mut value, group);
         add_content_field(&mut value, &content);
-        let text =
-            format!("   ~  {}: {}", contacts.format_account(sender), describe_content(&content));
+        let text = format!(
+            "   ~  {}: {}",
+            format_sender(contacts, sender, group),
+            describe_content(&content)
+        );
         invocation.output.print_result(&value, text)?;
     }
 }
@@ -136,8 +141,8 @@ fn format_entry(contacts: &Contacts, sent: &SentContents, entry: &Entry) -> impl
 
 pub(super) fn describe_entry(contacts: &Contacts, sent: &SentContents, entry: &Entry) -> String {
     match &entry.kind {
-        EntryKind::Message { sender, content, .. } => {
-            format!("{}: {}", contacts.format_account(*sender), describe_content(content))
+        EntryKind::Message { sender, content, group, .. } => {
+            format!("{}: {}", format_sender(contacts, *sender, *group), describe_content(content))
         }
         EntryKind::Expired { recipient, key, reason } => {
             let recipient = contacts.format_account(*recipient);
@@ -210,14 +215,63 @@ pub(super) fn describe_entry(contacts: &Contacts, sent: &SentContents, entry: &E
         EntryKind::Erased { sender, .. } => {
             format!("* a deleted message from {}", contacts.format_account(*sender))
         }
+        EntryKind::GroupInvitation { group, name, inviter } => {
+            let inviter = contacts.format_account(*inviter);
+            format!(
+                "* {inviter} invites to {name:?}; answer with `vireo group accept {group}` or `leave`"
+            )
+        }
+        EntryKind::GroupChanged { group, changes } => {
+            let changes =
+                Vec::from_iter(changes.iter().map(|change| describe_change(contacts, change)));
+            format!("* in {group}, {}", changes.join("; "))
+        }
+        EntryKind::GroupMessagesMissing { group, sender, key } => {
+            let (sender, time) = (contacts.format_account(*sender), format_time(key.timestamp()));
+            format!(
+                "* {sender} wrote to {group} until {time} without knowing of this account's addition"
+            )
+        }
+        EntryKind::GroupMessageRefused { group, sender, .. } => {
+            format!(
+                "* a message from {} is refused: it is no member of {group}",
+                contacts.format_account(*sender)
+            )
+        }
         EntryKind::Control => "* control message between devices".to_owned(),
+    }
+}
+
+fn describe_change(contacts: &Contacts, change: &GroupChange) -> String {
+    let [author, account] = [change.author, change.account].map(|id| contacts.format_account(id));
+    match change.kind {
+        GroupChangeKind::Added => format!("{author} added {account}"),
+        GroupChangeKind::Removed => format!("{author} removed {account}"),
+        GroupChangeKind::Left => format!("{account} left"),
+        GroupChangeKind::Promoted => format!("{account} became an admin"),
+        GroupChangeKind::Demoted => format!("{account} is no longer an admin"),
+        GroupChangeKind::Disputed => {
+            format!("{author} sends nothing to {account} until an admin adds it again")
+        }
+    }
+}
+
+fn format_sender(contacts: &Contacts, sender: AccountId, group: Option<GroupId>) -> String {
+    let sender = contacts.format_account(sender);
+    group.map_or(sender.clone(), |group| format!("{sender} in {group}"))
+}
+
+fn add_group_field(value: &mut Value, group: Option<GroupId>) {
+    if let Some(group) = group {
+        value["group"] = json!(group);
     }
 }
 
 pub(super) fn convert_to_json(sent: &SentContents, entry: &Entry) -> Value {
     let mut value = match &entry.kind {
-        EntryKind::Message { sender, device, key, content, id, expires_at, is_silent } => {
+        EntryKind::Message { sender, device, key, content, id, expires_at, is_silent, group } => {
             let mut value = json!({ "kind": "message", "sender": sender, "device": device, "message_key": key, "message_id": id });
+            add_group_field(&mut value, *group);
             add_attribute_fields(&mut value, *expires_at, *is_silent);
             add_content_field(&mut value, content);
             value
@@ -240,7 +294,7 @@ pub(super) fn convert_to_json(sent: &SentContents, entry: &Entry) -> Value {
             json!({ "kind": "dropped", "first_position": first_position })
         }
         EntryKind::SendFailed { recipient, key, outbox_id, reason } => {
-            json!({ "kind": "send_failed", "recipient": recipient, "message_key": key, "outbox_id": outbox_id, "reason": reason })
+            json!({ "kind": "send_failed", "recipient": ConversationId::from(*recipient), "message_key": key, "outbox_id": outbox_id, "reason": reason })
         }
         EntryKind::RepairFailed { sender, recipient, key, reason } => {
             json!({ "kind": "repair_failed", "sender": sender, "recipient": recipient, "message_key": key, "reason": reason })
@@ -262,8 +316,9 @@ pub(super) fn convert_to_json(sent: &SentContents, entry: &Entry) -> Value {
             });
             json!({ "kind": "sent", "device": device, "messages": Vec::from_iter(messages) })
         }
-        EntryKind::Edited { sender, device, key, content, id, revision } => {
+        EntryKind::Edited { sender, device, key, content, id, revision, group } => {
             let mut value = json!({ "kind": "edited", "sender": sender, "device": device, "message_key": key, "message_id": id, "revision": revision });
+            add_group_field(&mut value, *group);
             add_content_field(&mut value, content);
             value
         }
@@ -273,6 +328,18 @@ pub(super) fn convert_to_json(sent: &SentContents, entry: &Entry) -> Value {
         }
         EntryKind::Erased { sender, key, id } => {
             json!({ "kind": "erased", "sender": sender, "message_key": key, "message_id": id })
+        }
+        EntryKind::GroupInvitation { group, name, inviter } => {
+            json!({ "kind": "group_invitation", "group": group, "name": name, "inviter": inviter })
+        }
+        EntryKind::GroupChanged { group, changes } => {
+            json!({ "kind": "group_changed", "group": group, "changes": changes })
+        }
+        EntryKind::GroupMessagesMissing { group, sender, key } => {
+            json!({ "kind": "group_messages_missing", "group": group, "sender": sender, "message_key": key })
+        }
+        EntryKind::GroupMessageRefused { group, sender, key } => {
+            json!({ "kind": "group_message_refused", "group": group, "sender": sender, "message_key": key })
         }
         EntryKind::Control => json!({ "kind": "control" }),
     };
