@@ -20,7 +20,7 @@ pub enum Submission {
         /// The key of an earlier attempt; `None` assigns the device's next key.
         key: Option<MessageKey>,
     },
-    /// An envelope that the caller has stored. A [sent copy](Message::is_sent_copy) is saved before each
+    /// An envelope that the caller has stored. A [sent copy](vireo_protocol::Message::is_sent_copy) is saved before each
     /// later submission with a higher key, unless the home refuses it.
     Signed {
         /// The message.
