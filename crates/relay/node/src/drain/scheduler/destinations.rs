@@ -118,9 +118,10 @@ impl Destinations {
             (destination.refusal_count, destination.first_refusal_time) = (0, None);
             destination.min_duration =
                 Some(destination.min_duration.unwrap_or(duration).min(duration));
-            // The window triples in the time of one move, until it carries the rate of a near relay.
-            let max_count = MIN_MOVES_PER_DESTINATION * (destination.get_window_scale() - 1);
-            destination.extra_move_count = (destination.extra_move_count + 2).min(max_count);
+            // The first moves open the whole window, which carries the rate of a near relay.
+            let scale = destination.get_window_scale();
+            let max_count = MIN_MOVES_PER_DESTINATION * (scale - 1);
+            destination.extra_move_count = (destination.extra_move_count + scale).min(max_count);
         } else {
             destination.refusal_count = destination.refusal_count.saturating_add(1);
             destination.first_refusal_time =
@@ -160,9 +161,10 @@ impl Destination {
 
 /// The number of large imports that a destination with one partition runs at once.
 pub(super) const MIN_MOVES_PER_DESTINATION: usize = 32;
-/// So a destination gets about 400 accounts a second, up to moves of 1.3 s.
+/// So a destination gets about 400 accounts a second, up to moves of 2.6 s.
 const NEAR_MOVE_DURATION: Duration = Duration::from_millis(80);
-const MAX_WINDOW_SCALE: usize = 16;
+/// A destination with one partition runs 1,024 small imports at once.
+const MAX_WINDOW_SCALE: usize = 32;
 const REFUSAL_THRESHOLD: u32 = 3;
 const REFUSAL_RETENTION: Duration = Duration::from_mins(5);
 /// Covers the restart of a successor, and ends before the drain counts as stalled.

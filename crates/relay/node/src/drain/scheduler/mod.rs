@@ -227,7 +227,7 @@ impl PartitionScheduler {
         candidate.untried.preferred_homes.retain(|home| *home != destination);
         destinations.record_offer(destination, candidate.transit_bytes, now);
         let state = destinations.get(destination);
-        let weight = NEAR_MOVE_WEIGHT / state.get_window_scale();
+        let weight = (NEAR_MOVE_WEIGHT / state.get_window_scale()).max(MIN_MOVE_WEIGHT);
         // An earlier query would nearly always find the move in progress.
         let query_at = now + state.min_duration.unwrap_or_default().min(OFFER_TIMEOUT) * 3 / 4;
         self.weight += weight;
@@ -255,6 +255,7 @@ impl Candidate {
 /// A partition runs 256 moves to near relays at once, and up to 4,096 to distant ones.
 const MAX_WEIGHT: usize = 256 * NEAR_MOVE_WEIGHT;
 const NEAR_MOVE_WEIGHT: usize = 1024;
+const MIN_MOVE_WEIGHT: usize = MAX_WEIGHT / 4096;
 const MAX_QUERY_INTERVAL: Duration = Duration::from_millis(500);
 /// Keeps a partition's exports below the memory at which it stops answering new ones.
 const MAX_TRANSIT_BYTES: u64 = 16 << 20;

@@ -106,6 +106,19 @@ fn rate_does_not_depend_on_the_duration_of_a_move_and_queries_are_few() {
 }
 
 #[test]
+fn first_moves_to_a_distant_relay_open_its_whole_window() {
+    let (mut scheduler, mut destinations, mut now) = create_scheduler(3000, &[1]);
+    for expected_count in [MIN_MOVES_PER_DESTINATION, 1024, 1024] {
+        let offers = poll_offers(&mut scheduler, &mut destinations, now);
+        assert_eq!(offers.len(), expected_count);
+        now += Duration::from_millis(2800);
+        for offer in offers {
+            scheduler.handle_state(offer.account, AccountState::Departed, &mut destinations, now);
+        }
+    }
+}
+
+#[test]
 fn batch_ends_at_the_maximum_imbalance_or_at_the_capacity_of_its_destination() {
     for (homes, expected) in
         [(&[1, 2][..], MAX_IMBALANCE), (&[1], MIN_MOVES_PER_DESTINATION), (&[2], 0)]
