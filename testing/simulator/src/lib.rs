@@ -29,6 +29,8 @@ mod relay_pair;
 #[cfg(test)]
 mod sender_checks;
 #[cfg(test)]
+mod shared_bodies;
+#[cfg(test)]
 mod shares;
 mod simulation;
 #[cfg(test)]

@@ -149,24 +149,26 @@ impl<C> RequestQueue<C> {
             return;
         }
         for class in [Class::Other, Class::Submit] {
-            let min_remaining_count = self.request_count.saturating_sub(MAX_BATCH_REQUESTS);
-            while self.request_count > min_remaining_count
+            let mut taken_count = 0;
+            while taken_count < MAX_BATCH_REQUESTS
                 && let Some((account, _)) = self.turns[class as usize].pop_front()
             {
-                self.serve_account(account, batch);
+                taken_count += self.serve_account(account, batch);
             }
             shrink_drained_queue(&mut self.turns[class as usize]);
         }
         self.accounts.shrink_if_sparse();
     }
 
-    /// A turn of the class `Other` ends at the first submit.
-    fn serve_account(&mut self, account: AccountId, batch: &mut Batch<C>) {
+    /// A turn of the class `Other` ends at the first submit. Returns the number of requests, in which
+    /// each copy counts as one.
+    fn serve_account(&mut self, account: AccountId, batch: &mut Batch<C>) -> usize {
         let Entry::Occupied(mut entry) = self.accounts.entry(account) else {
             unreachable!("an account with a turn has requests")
         };
         let queue = entry.get_mut();
         let (is_submit_turn, mut byte_count) = (queue.requests[0].class == Class::Submit, 0);
+        let mut taken_count = 0;
         while byte_count < MAX_TURN_BYTES
             && let Some(request) = queue
                 .requests
@@ -174,6 +176,12 @@ impl<C> RequestQueue<C> {
         {
             byte_count += request.byte_count;
             self.request_count -= 1;
+            taken_count += match &request.input {
+                Input::Request { request: AccountRequest::SubmitMany(submit), .. } => {
+                    submit.copies.len()
+                }
+                _ => 1,
+            };
             batch.extend([(request.input, request.completion)]);
         }
         queue.byte_count -= byte_count;
@@ -182,6 +190,7 @@ impl<C> RequestQueue<C> {
             Some(next) => self.turns[next.class as usize].push_back((account, self.last_push_at)),
             None => drop(entry.remove()),
         }
+        taken_count
     }
 }
 

@@ -1,6 +1,7 @@
 use vireo_protocol::{
     AccountId, AccountRequest, DeviceId, Envelope, FederationId, FlowId, FlowReply, Message,
-    MessageKey, PeerMessage, RelayId, Route, SecretKey, Signature, Submit, Verdict, Verify,
+    MessageCopy, MessageKey, PeerMessage, RelayId, Route, SecretKey, SharedBody, Signature, Submit,
+    SubmitMany, Verdict, Verify,
 };
 
 use super::requests::MAX_REQUEST_BYTES;
@@ -85,6 +86,21 @@ fn submits_are_refused_only_after_a_long_delay_and_other_requests_overtake_them(
     queue.push_input(create_request(account), true, now).unwrap();
     assert!(queue.take_batch().1[0]);
     queue.push_input(create_submit(account), false, now).unwrap();
+}
+
+#[test]
+fn batch_counts_each_copy_so_that_other_inputs_pass_between_large_submits() {
+    let (mut queue, device_key) = (InputQueue::default(), SecretKey::from_seed([1; 32]));
+    for account in (0..3).map(create_account) {
+        let (body, federation) = (SharedBody::default(), FederationId([1; 32]));
+        let copies = vec![MessageCopy::new(account, "".into()); 1000];
+        let submit =
+            SubmitMany::sign(account, MessageKey::MIN, body, copies, 1, federation, &device_key);
+        let (device, request) = (submit.device, AccountRequest::SubmitMany(Box::new(submit)));
+        let input = Input::Request { request_id: 0, account, device, request };
+        queue.push_input(input, (), Duration::ZERO).unwrap();
+    }
+    assert_eq!([(); 4].map(|()| queue.take_batch().0.len()), [1, 1, 1, 0]);
 }
 
 #[test]
