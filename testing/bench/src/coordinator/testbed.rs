@@ -52,7 +52,7 @@ pub async fn start_testbed(
     cluster.directory_config_overrides.extend(workload.directory.config.clone());
     for (index, relay) in cluster.relays.iter_mut().enumerate() {
         relay.replica_count = get_relay_value(&workload.relays.replica_counts, index).unwrap_or(1);
-        relay.config_overrides = workload.relays.config.clone();
+        relay.config_overrides = lift_hourly_limits(workload.relays.config.clone());
         if get_relay_value(&workload.relays.core_limits, index)
             >= workload.relays.standalone_mirror_core_count.or(Some(STANDALONE_MIRROR_CORE_COUNT))
         {
@@ -92,6 +92,17 @@ pub async fn start_testbed(
         assign_hosts(&mut spec.cluster, workload, arguments, local_host)?;
     }
     Testbed::start(spec).await.context("cannot start the federation")
+}
+
+/// One address registers every account, and a run compresses days of traffic. So a workload that
+/// enables the rate limits gets the hourly ones only if it names them.
+fn lift_hourly_limits(mut config: toml::Table) -> toml::Table {
+    if let Some(toml::Value::Table(limits)) = config.get_mut("rate_limits") {
+        for name in ["address_registrations_per_hour", "new_recipients_per_hour"] {
+            limits.entry(name).or_insert(1_000_000_000.into());
+        }
+    }
+    config
 }
 
 /// Applies the round trips of `network`. During setup, only mirror connections have them.
