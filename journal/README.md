@@ -99,6 +99,7 @@ time; [docs/](../docs/) describes the current one.
 - [Imports from a faulty home](import-checks.md)
 - [Bytes on a peer link](link-bytes.md)
 - [MAC tags in place of signature checks](mac-tags.md)
+- [One upload for many recipients](many-recipients.md)
 - [Where the protocol departs from the starting design](protocol.md)
 - [A recovery from a silent home moves the account](recovery-from-a-silent-home.md)
 - [Signature checks](signature-checks.md)

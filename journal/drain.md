@@ -101,8 +101,12 @@ In one run of `distant_drain.toml`, with 28% CPU steal, the drain phase timed ou
 The first accounts left after 5 s, and 3,500 by 9 s. The next 10 s moved 21,300, which is the default rate, and the last 2 s only 1,500. So the
 start is slow, and the workload's 30 s may not suffice. Its criteria have not been evaluated.
 
+A whole run, at a load average of 65, moved 39,548 of 40,000 accounts in its 30 s: under 800 in the first 5 s, and about 1,850 a second from the eleventh. Bystanders' p99 was 291 ms.
+The most distant moves took about 2.8 s, twice the estimate. So a window that tripled with each move needed 9 s to open, and its maximum of 512 carried 180 accounts a second.
+A destination's first moves now open its whole window, of up to 1,024. That change has only been tested in the scheduler.
+
 The price: up to 4,096 accounts of a partition, instead of 256, can be fenced when the directory fails.
 
 A run that destroyed the relay with most accounts left reported 846 violations of invariant 6, at relays that the policies allowed. The audit gives a
 relay up after one timeout, and reads devices in random order. The checker took an account's new home from its first device alone, so one that was
-read only on another device had "no move". A test of the checker reproduces that report; the run was not repeated.
+read only on another device had "no move". A test of the checker reproduces that report. The run above ended likewise, with 452 accounts on the destroyed relay, and had no violation of invariant 6.
