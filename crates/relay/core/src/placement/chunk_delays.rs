@@ -13,6 +13,8 @@ pub(super) struct ChunkDelays {
     min_delay: Option<Duration>,
     /// How many chunks may be in flight beside the requested one.
     extra_count: u32,
+    /// The latest chunks that have all been late.
+    late_count: u32,
     /// The acknowledgements until `extra_count` may grow again.
     remaining_hold_count: u32,
 }
@@ -26,10 +28,16 @@ impl ChunkDelays {
     pub fn record_acknowledgement(&mut self, uptime: Duration) {
         let Some((sent_at, in_flight_count)) = self.sent_chunks.pop_front() else { return };
         let delay = uptime.saturating_sub(sent_at);
-        let max_delay = self.min_delay.map(|min| (min + MAX_QUEUE_DELAY).min(MAX_DELAY));
+        let max_delay =
+            self.min_delay.map(|min| (min + MAX_QUEUE_DELAY.max(min / 4)).min(MAX_DELAY));
         self.min_delay = Some(self.min_delay.map_or(delay, |min| min.min(delay)));
         let Some(max_delay) = max_delay else { return };
-        if delay > max_delay {
+        self.late_count = if delay > max_delay { self.late_count + 1 } else { 0 };
+        if self.late_count > 0 {
+            // Commits make single chunks late. Only a queue delays a whole window.
+            if in_flight_count == 1 || self.late_count < in_flight_count {
+                return;
+            }
             // At the rate that this chunk has seen, so many take `max_delay`.
             let count = (max_delay * in_flight_count).div_duration_f64(delay) as u32;
             self.extra_count = self.extra_count.min(count.saturating_sub(1));
@@ -58,6 +66,7 @@ impl ChunkDelays {
     }
 }
 
+/// On a long path a quarter of the shortest delay is allowed.
 const MAX_QUEUE_DELAY: Duration = Duration::from_millis(20);
 /// A chunk that takes longer is limited by the bandwidth, and a second one would only wait.
 const MAX_DELAY: Duration = Duration::from_secs(1);
@@ -69,17 +78,17 @@ mod tests {
     use super::*;
 
     /// Returns the total time of 200 chunks, and the longest wait in the link's queue, in milliseconds.
-    fn simulate_copy(round_trip_ms: u64, transmission_ms: u64) -> (u64, u64) {
+    fn simulate_copy(round_trip_ms: u64, transmission_ms: u64, jitter_ms: u64) -> (u64, u64) {
         let (mut delays, mut arrivals) = (ChunkDelays::default(), VecDeque::new());
         let (mut now, mut link_free_at, mut max_wait) = (0, 0_u64, 0);
-        for _ in 0..200 {
+        for index in 0..200 {
             while arrivals.is_empty() || (delays.has_spare_capacity() && arrivals.len() < 16) {
                 delays.record_send(Duration::from_millis(now));
                 max_wait = max_wait.max(link_free_at.saturating_sub(now));
                 link_free_at = link_free_at.max(now) + transmission_ms;
-                arrivals.push_back(link_free_at + round_trip_ms);
+                arrivals.push_back(link_free_at + round_trip_ms + index * 7 % 10 * jitter_ms / 10);
             }
-            now = arrivals.pop_front().unwrap();
+            now = now.max(arrivals.pop_front().unwrap());
             delays.record_acknowledgement(Duration::from_millis(now));
         }
         (now, max_wait)
@@ -87,10 +96,12 @@ mod tests {
 
     #[test]
     fn window_fills_a_long_link_and_keeps_the_queue_of_a_slow_one_short() {
-        let (duration, max_wait) = simulate_copy(100, 4);
+        let (duration, max_wait) = simulate_copy(100, 4, 0);
         assert!(duration < 200 * 104 / 8 && max_wait <= 20, "{duration} {max_wait}");
-        let (duration, max_wait) = simulate_copy(10, 42);
+        let (duration, max_wait) = simulate_copy(200, 4, 80);
+        assert!(duration < 200 * 244 / 4 && max_wait <= 60, "{duration} {max_wait}");
+        let (duration, max_wait) = simulate_copy(10, 42, 0);
         assert!(duration < 200 * 52 && max_wait <= 2 * 42, "{duration} {max_wait}");
-        assert_eq!(simulate_copy(10, 2000), (200 * 2010, 0));
+        assert_eq!(simulate_copy(10, 2000, 0), (200 * 2010, 0));
     }
 }
