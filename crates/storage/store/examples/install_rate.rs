@@ -1,4 +1,5 @@
-//! Measures how fast a restore or a Raft snapshot is installed, and how fast it is read.
+//! Measures how fast rows are installed and read, as in a backup, and how fast their files are copied,
+//! as in a Raft snapshot.
 //!
 //! Usage: `install_rate ROW_COUNT VALUE_BYTES [unsorted]`. The rows of a log are unsorted. The store
 //! is created in `TMPDIR`.
@@ -40,6 +41,13 @@ fn main() -> anyhow::Result<()> {
     let start_time = Instant::now();
     database.read_checkpoint(&[]).try_for_each(|batch| batch.map(drop))?;
     println!("read: {:.0} MB/s", compute_rate(start_time));
+    let replica_directory = tempfile::tempdir()?;
+    let replica = Database::open(replica_directory.path(), &StoreConfig::default())?;
+    let (start_time, source) = (Instant::now(), database.open_image()?);
+    let mut incoming = replica.receive_image(source.image.clone())?;
+    source.read_chunks(|chunk| incoming.write_chunk(&chunk))?;
+    replica.install_incoming_image(incoming, source.metadata.clone())?;
+    println!("copy of the files: {:.0} MB/s of the stream", compute_rate(start_time));
     let disk_bytes = database.collect_statistics().disk_bytes;
     println!("stream: {} MB, tables: {} MB", stream_bytes / 1_000_000, disk_bytes / 1_000_000);
     Ok(())

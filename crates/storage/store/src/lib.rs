@@ -32,8 +32,8 @@ pub use commit::{CommitQueue, Group, Ticket, Urgency};
 pub use commit_log::{CommitLog, GroupHandler};
 pub use config::StoreConfig;
 pub use database::{
-    CheckpointBatches, Database, FORMAT_VERSION, Image, ImageOrigin, OpenImage, Position, Reader,
-    Snapshot, Statistics,
+    CheckpointBatches, Database, FORMAT_VERSION, Image, ImageOrigin, IncomingImage, OpenImage,
+    Position, Reader, Snapshot, Statistics,
 };
 pub use directory_lock::DirectoryLock;
 pub use engine::{ImageFile, PAGE_BYTES, PageRange, PartialFiles};

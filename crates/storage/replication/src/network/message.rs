@@ -8,6 +8,7 @@ use openraft::raft::{
     TransferLeaderResponse, VoteRequest, VoteResponse,
 };
 use serde::{Deserialize, Serialize};
+use vireo_storage::Image;
 
 use crate::Member;
 use crate::election::Impairment;
@@ -58,7 +59,10 @@ pub(crate) enum RaftRequest {
     PreVote(VoteRequest<Types>),
     Vote(VoteRequest<Types>),
     TransferLeader(TransferLeaderRequest<Types>),
-    StartSnapshot,
+    /// Precedes the opening of the checkpoint, which an unreachable node must not cause.
+    ProbeSnapshot,
+    /// The files of a checkpoint, and its metadata.
+    StartSnapshot(Box<Image>, Bytes),
     SnapshotChunk(Bytes),
     /// Installs the chunks that this connection has carried since `StartSnapshot`.
     InstallSnapshot(Vote, SnapshotMeta),

@@ -1,10 +1,12 @@
 //! openraft's network traits over a [`Client`].
 
+use std::error::Error;
 use std::future::ready;
 use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
+use bytes::Bytes;
 use futures_util::future::BoxFuture;
 use futures_util::stream::{self, BoxStream};
 use futures_util::{Stream, StreamExt, TryStreamExt};
@@ -18,7 +20,7 @@ use openraft::{EntryPayload, RaftNetworkFactory, RaftNetworkV2};
 use tokio::sync::mpsc;
 use tokio::sync::watch;
 use tokio::task::spawn_blocking;
-use vireo_storage::Database;
+use vireo_storage::{Database, OpenImage, Position};
 
 use super::client::{Client, Connector, TimedRequest};
 use super::message::{Append, RaftRequest, Request, Response};
@@ -103,34 +105,42 @@ impl RaftClient {
 
     /// Streams the last checkpoint, which may be newer than the one that openraft selected.
     async fn send_snapshot(&mut self, vote: Vote) -> io::Result<SnapshotResponse<Types>> {
-        expect_ready_for_chunk(self.send_request(RaftRequest::StartSnapshot, 0).await)?;
+        expect_ready_for_chunk(self.send_request(RaftRequest::ProbeSnapshot, 0).await)?;
         let _activity = self.factory.snapshot_activity.start_transfer();
         let database = self.factory.database.clone();
-        let chunks = spawn_blocking(move || database.open_snapshot()).await?;
-        let meta = decode_snapshot_meta(&chunks.position())?;
+        let source =
+            spawn_blocking(move || database.open_image()).await?.map_err(io::Error::other)?;
+        let (image, metadata) = (Box::new(source.image.clone()), source.metadata.clone());
+        let meta =
+            decode_snapshot_meta(&Position { index: image.index, metadata: metadata.clone() })?;
         if meta.last_log_id.is_some_and(|log_id| log_id.leader_id > vote.leader_id) {
             return Err(io::Error::other("the checkpoint has entries of a later leader"));
         }
         tracing::info!(address = self.client.address, "sending a snapshot");
-        let byte_count = self.send_chunks(chunks).await?;
+        let cost_bytes = (image.files.len() + TABLE_LIST_FILE_COUNT) * FILE_COST_BYTES;
+        let request = RaftRequest::StartSnapshot(image, metadata);
+        expect_ready_for_chunk(self.send_request(request, cost_bytes).await)?;
+        let byte_count = self.send_chunks(source).await?;
         tracing::info!(address = self.client.address, byte_count, "sent a snapshot");
-        match self.send_request(RaftRequest::InstallSnapshot(vote, meta), byte_count).await {
+        match self
+            .send_request(RaftRequest::InstallSnapshot(vote, meta), cost_bytes + byte_count)
+            .await
+        {
             Response::Snapshot(response) => Ok(response),
             response => Err(response.into_error()),
         }
     }
 
-    /// Reads `chunks` on another thread while earlier ones are sent. Returns their total length.
-    async fn send_chunks(&mut self, chunks: vireo_storage::Snapshot) -> io::Result<usize> {
+    /// Reads `source` on another thread while earlier chunks are sent. Returns their total length.
+    async fn send_chunks(&mut self, source: OpenImage) -> io::Result<usize> {
         let (sender, mut receiver) = mpsc::channel(MAX_READ_AHEAD_CHUNKS);
         let reader = spawn_blocking(move || {
             let mut byte_count = 0;
-            for chunk in chunks {
-                let chunk = chunk.map_err(io::Error::other)?;
+            let result = source.read_chunks::<Box<dyn Error + Send + Sync>>(|chunk| {
                 byte_count += chunk.len();
-                sender.blocking_send(chunk).map_err(|_| io::ErrorKind::BrokenPipe)?;
-            }
-            Ok(byte_count)
+                Ok(sender.blocking_send(Bytes::from(chunk))?)
+            });
+            result.map(|()| byte_count).map_err(io::Error::other)
         });
         let requests = stream::poll_fn(|context| receiver.poll_recv(context)).map(|chunk| {
             let length = chunk.len();
@@ -240,4 +250,8 @@ impl From<Response> for RPCError<Types> {
 
 /// The slowest link or disk with which replication makes progress.
 const MIN_BYTES_PER_SECOND: f64 = 500_000.0;
+/// Creating or syncing a file may take as long as writing this.
+const FILE_COST_BYTES: usize = 64 << 10;
+/// The files and directories of a store beside its tables.
+const TABLE_LIST_FILE_COUNT: usize = 24;
 const MAX_READ_AHEAD_CHUNKS: usize = 4;

@@ -183,8 +183,10 @@ impl Handler {
             RaftRequest::TransferLeader(request) => {
                 Response::TransferLeader(raft.handle_transfer_leader(request).await?)
             }
-            RaftRequest::StartSnapshot => {
-                self.snapshot = Some(ReceivedSnapshot::create_in(&self.node.data_directory)?);
+            RaftRequest::ProbeSnapshot => Response::ReadyForChunk,
+            RaftRequest::StartSnapshot(image, metadata) => {
+                let database = self.node.database.clone();
+                self.snapshot = Some(ReceivedSnapshot::create(database, *image, metadata).await?);
                 Response::ReadyForChunk
             }
             RaftRequest::SnapshotChunk(chunk) => {

@@ -1,37 +1,58 @@
-//! Spools a snapshot to disk, because openraft installs only a complete one.
+//! Receives a snapshot's files beside the store, because openraft installs only a complete one.
 
 use std::io;
-use std::path::Path;
 
 use bytes::Bytes;
-use futures_util::{SinkExt, StreamExt};
-use tokio::fs::File;
-use tokio::io::AsyncSeekExt;
-use tokio_util::codec::Framed;
-use vireo_storage::{Database, StoreError};
-use vireo_transport::FrameCodec;
+use tokio::runtime::Handle;
+use tokio::task::spawn_blocking;
+use vireo_storage::{Database, Image, IncomingImage};
 
-use super::MAX_FRAME_BYTES;
-
-/// Chunks in an unnamed file, which a crash or a drop removes. The chunks carry a checksum.
-pub(crate) struct ReceivedSnapshot(Framed<File, FrameCodec<Bytes>>);
+pub(crate) struct ReceivedSnapshot {
+    /// `None` while a chunk is written, and after an error.
+    incoming: Option<IncomingImage>,
+    metadata: Bytes,
+    runtime: Handle,
+}
 
 impl ReceivedSnapshot {
-    pub(super) fn create_in(data_directory: &Path) -> io::Result<Self> {
-        let file = File::from_std(tempfile::tempfile_in(data_directory)?);
-        Ok(Self(Framed::new(file, FrameCodec::new(MAX_FRAME_BYTES))))
+    pub(super) async fn create(
+        database: Database,
+        image: Image,
+        metadata: Bytes,
+    ) -> io::Result<Self> {
+        let incoming = spawn_blocking(move || database.receive_image(image)).await?;
+        Ok(Self {
+            incoming: Some(incoming.map_err(io::Error::other)?),
+            metadata,
+            runtime: Handle::current(),
+        })
     }
 
     pub(super) async fn append_chunk(&mut self, chunk: Bytes) -> io::Result<()> {
-        Ok(self.0.send(chunk).await?)
+        let mut incoming = self.take_incoming()?;
+        let result =
+            spawn_blocking(move || incoming.write_chunk(&chunk).map(|()| incoming)).await?;
+        self.incoming = Some(result.map_err(io::Error::other)?);
+        Ok(())
     }
 
     pub async fn install_into(mut self, database: Database) -> io::Result<()> {
-        self.0.get_mut().rewind().await?;
-        let runtime = tokio::runtime::Handle::current();
-        let chunks = std::iter::from_fn(move || runtime.block_on(self.0.next()))
-            .map(|chunk| chunk.map_err(|error| StoreError::InvalidSnapshot(error.to_string())));
-        let result = tokio::task::spawn_blocking(move || database.install_snapshot(chunks)).await?;
+        let (incoming, metadata) = (self.take_incoming()?, self.metadata.clone());
+        let result =
+            spawn_blocking(move || database.install_incoming_image(incoming, metadata)).await?;
         result.map_err(io::Error::other).inspect(|()| tracing::info!("installed a snapshot"))
+    }
+
+    fn take_incoming(&mut self) -> io::Result<IncomingImage> {
+        self.incoming.take().ok_or_else(|| io::Error::other("an earlier chunk has failed"))
+    }
+}
+
+/// The removal of the files must not delay heartbeats.
+impl Drop for ReceivedSnapshot {
+    fn drop(&mut self) {
+        if let Some(incoming) = self.incoming.take() {
+            self.runtime.spawn_blocking(move || drop(incoming));
+        }
     }
 }

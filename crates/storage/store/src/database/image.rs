@@ -16,8 +16,8 @@ use crate::{Database, StoreError, remove_tree};
 pub struct Image {
     /// The index of the last commit that the files contain.
     pub index: u64,
-    purge: Option<Purge>,
-    lists: [TableList; Keyspace::ALL.len()],
+    pub(super) purge: Option<Purge>,
+    pub(super) lists: [TableList; Keyspace::ALL.len()],
     /// The tables and blob files.
     pub files: Vec<ImageFile>,
 }
@@ -26,6 +26,8 @@ pub struct Image {
 pub struct OpenImage {
     /// The description.
     pub image: Image,
+    /// The metadata of its checkpoint.
+    pub metadata: Bytes,
     engine: Arc<Engine>,
     _views: Vec<View>,
 }
@@ -69,7 +71,7 @@ impl Database {
         }
         let lists = lists.try_into().expect("each keyspace has a list");
         let image = Image { index: checkpoint.index, purge, lists, files };
-        Ok(OpenImage { image, engine, _views: views })
+        Ok(OpenImage { image, metadata: checkpoint.metadata, engine, _views: views })
     }
 
     /// Like [`Self::install_batches`], if `batches` are the commits that follow `image`.

@@ -4,6 +4,7 @@ mod checkpoint;
 mod compaction;
 mod damage;
 mod image;
+mod incoming_image;
 mod manifest;
 mod pending;
 mod purge;
@@ -18,6 +19,7 @@ use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 pub use image::{Image, ImageOrigin, OpenImage};
+pub use incoming_image::IncomingImage;
 use manifest::Manifest;
 pub use manifest::{FORMAT_VERSION, Position};
 pub(crate) use pending::{PendingWrites, StoredCommit};
@@ -98,6 +100,7 @@ impl Database {
         } else if damage::has_later_generation(directory)? {
             return Err(StoreError::from_damage(directory, MISSING_MANIFEST));
         }
+        incoming_image::remove_incoming_images(directory)?;
         let budget = config.compute_budget();
         let engine = Engine::open(&engine_path, budget)?;
         let has_rows = |keyspace| engine.get_tree(keyspace).get_disk_bytes() > 0;

@@ -5,7 +5,10 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use bytes::Bytes;
 use tempfile::TempDir;
 use vireo_state::{Keyspace, State};
-use vireo_storage::{Database, Position, Store, StoreError, Urgency};
+use vireo_storage::{
+    Database, IncomingImage, Position, Store, StoreError, Urgency, append_put,
+    list_numbered_entries,
+};
 
 use crate::support::{CONFIG, create_store, put_row, read_all_rows, wait_until};
 
@@ -33,6 +36,52 @@ fn snapshot_replaces_the_whole_state_durably() {
 
     let destination = Database::open(directory.path(), &CONFIG).unwrap();
     assert_eq!(destination.last_checkpoint(), Position { index: 100, metadata: "metadata".into() });
+    assert!(read_all_rows(&destination).unwrap() == read_all_rows(&source).unwrap());
+}
+
+/// Passes the first `chunk_count` chunks of the image of `source` to `destination`.
+fn copy_image(source: &Database, destination: &Database, chunk_count: usize) -> IncomingImage {
+    let image = source.open_image().unwrap();
+    let (mut incoming, mut indexes) =
+        (destination.receive_image(image.image.clone()).unwrap(), 0..chunk_count);
+    image
+        .read_chunks(|chunk| indexes.next().map_or(Ok(()), |_| incoming.write_chunk(&chunk)))
+        .unwrap();
+    incoming
+}
+
+#[test]
+fn incoming_image_replaces_the_state_only_if_it_is_complete_and_leaves_no_files() {
+    let (_source_directory, source) = create_database(30, 100);
+    let (directory, destination) = create_database(5, 200);
+    let count_images = || list_numbered_entries(directory.path(), "incoming-").unwrap().len();
+    let old_rows = read_all_rows(&destination).unwrap();
+    let incoming = copy_image(&source, &destination, 2);
+    let error = destination.install_incoming_image(incoming, Bytes::new()).unwrap_err();
+    assert!(matches!(error, StoreError::InvalidSnapshot(_)), "{error}");
+    assert!(read_all_rows(&destination).unwrap() == old_rows && count_images() == 0);
+
+    let mut incoming = copy_image(&source, &destination, usize::MAX);
+    assert!(matches!(incoming.write_chunk(&[0; 8192]), Err(StoreError::InvalidSnapshot(_))));
+    // The store keeps working beside the image.
+    destination.apply(201, &Bytes::new(), Bytes::new()).unwrap();
+    destination.write_checkpoint().unwrap();
+    destination.install_incoming_image(incoming, "new".into()).unwrap();
+    // As after a crash during a transfer.
+    std::mem::forget(copy_image(&source, &destination, 0));
+    assert_eq!(count_images(), 1);
+    drop(destination);
+
+    let destination = Database::open(directory.path(), &CONFIG).unwrap();
+    assert_eq!(count_images(), 0);
+    assert_eq!(destination.last_checkpoint(), Position { index: 100, metadata: "new".into() });
+    // A later write must be newer than the copied rows, which have the source's sequence numbers.
+    let mut batch = Vec::new();
+    append_put(&mut batch, Keyspace::Records, &[0, 30], b"later");
+    for database in [&source, &destination] {
+        database.apply(101, &batch.clone().into(), Bytes::new()).unwrap();
+        database.write_checkpoint().unwrap();
+    }
     assert!(read_all_rows(&destination).unwrap() == read_all_rows(&source).unwrap());
 }
 
