@@ -30,15 +30,17 @@ pub(crate) async fn commit_groups(
         loop {
             let permit = permits.acquire().await;
             let Some((payload, group)) = take_group(queue.clone()).await? else { return Ok(()) };
-            let is_small = payload.len() < MIN_OVERLAPPED_BYTES;
             let confirmation = match payload.is_empty() {
                 true => confirm_leadership(running, vote).map(|()| true).boxed(),
                 false => append_payload(running, vote, payload).await?,
             };
             _ = sender.send((confirmation, group, permit)).await;
-            if is_small {
-                // Waits for every confirmation, so that more commits share the next fsync.
-                drop(permits.acquire_many(MAX_UNCONFIRMED_GROUP_COUNT as u32).await);
+            // A small group waits for every confirmation, so that more commits share the next fsync.
+            while queue.get_queued_bytes() < MIN_OVERLAPPED_BYTES {
+                let all_permits = permits.acquire_many(MAX_UNCONFIRMED_GROUP_COUNT as u32);
+                if tokio::time::timeout(QUEUE_POLL_INTERVAL, all_permits).await.is_ok() {
+                    break;
+                }
             }
         }
     };
@@ -118,6 +120,7 @@ impl Drop for GroupGuard {
 /// With one, a commit would wait for the previous group's round trip and sync before its own. Groups
 /// are 4 ms apart, so this many cover 32 ms.
 const MAX_UNCONFIRMED_GROUP_COUNT: usize = 8;
+const QUEUE_POLL_INTERVAL: Duration = Duration::from_millis(3);
 pub(crate) const RETRY_DELAY: Duration = Duration::from_millis(5);
 
 #[cfg(test)]

@@ -200,7 +200,7 @@ impl CommitQueue {
     }
 
     /// Returns the length of the commits that are in no group yet.
-    pub(crate) fn get_queued_bytes(&self) -> usize {
+    pub fn get_queued_bytes(&self) -> usize {
         self.0.state.lock().schedule.get_queued_bytes()
     }
 

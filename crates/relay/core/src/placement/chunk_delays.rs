@@ -10,7 +10,8 @@ use std::time::Duration;
 pub(super) struct ChunkDelays {
     /// For each unacknowledged chunk, oldest first: when it was sent, and how many were then in flight.
     sent_chunks: VecDeque<(Duration, u32)>,
-    min_delay: Option<Duration>,
+    /// The moving average of the chunks that were sent alone. A minimum would take jitter for a queue.
+    base_delay: Option<Duration>,
     /// How many chunks may be in flight beside the requested one.
     extra_count: u32,
     /// The latest chunks that have all been late.
@@ -24,14 +25,16 @@ impl ChunkDelays {
         self.sent_chunks.push_back((uptime, self.sent_chunks.len() as u32 + 1));
     }
 
-    /// The first acknowledgement only sets the minimum, so a small account gets no window.
+    /// The first acknowledgement only sets `base_delay`, so a small account gets no window.
     pub fn record_acknowledgement(&mut self, uptime: Duration) {
         let Some((sent_at, in_flight_count)) = self.sent_chunks.pop_front() else { return };
         let delay = uptime.saturating_sub(sent_at);
-        let max_delay =
-            self.min_delay.map(|min| (min + MAX_QUEUE_DELAY.max(min / 4)).min(MAX_DELAY));
-        self.min_delay = Some(self.min_delay.map_or(delay, |min| min.min(delay)));
-        let Some(max_delay) = max_delay else { return };
+        let is_first = self.base_delay.is_none();
+        if in_flight_count == 1 {
+            self.base_delay = Some(self.base_delay.map_or(delay, |base| (base + delay) / 2));
+        }
+        let Some(base_delay) = self.base_delay.filter(|_| !is_first) else { return };
+        let max_delay = (base_delay + MAX_QUEUE_DELAY.max(base_delay / 4)).min(MAX_DELAY);
         self.late_count = if delay > max_delay { self.late_count + 1 } else { 0 };
         if self.late_count > 0 {
             // Commits make single chunks late. Only a queue delays a whole window.
@@ -39,9 +42,11 @@ impl ChunkDelays {
                 return;
             }
             // At the rate that this chunk has seen, so many take `max_delay`.
-            let count = (max_delay * in_flight_count).div_duration_f64(delay) as u32;
-            self.extra_count = self.extra_count.min(count.saturating_sub(1));
-            self.remaining_hold_count = HOLD_COUNT;
+            let count = (max_delay * in_flight_count).div_duration_f64(delay).round() as u32;
+            if count <= self.extra_count {
+                (self.extra_count, self.remaining_hold_count) =
+                    (count.saturating_sub(1), HOLD_COUNT);
+            }
         } else if self.remaining_hold_count > 0 {
             self.remaining_hold_count -= 1;
         } else {
@@ -53,7 +58,7 @@ impl ChunkDelays {
     pub fn discard_sent_chunks(&mut self) {
         if !self.sent_chunks.is_empty() {
             *self = Self {
-                min_delay: self.min_delay,
+                base_delay: self.base_delay,
                 remaining_hold_count: HOLD_COUNT,
                 ..Self::default()
             };
@@ -66,7 +71,7 @@ impl ChunkDelays {
     }
 }
 
-/// On a long path a quarter of the shortest delay is allowed.
+/// On a long path a quarter of `base_delay` is allowed.
 const MAX_QUEUE_DELAY: Duration = Duration::from_millis(20);
 /// A chunk that takes longer is limited by the bandwidth, and a second one would only wait.
 const MAX_DELAY: Duration = Duration::from_secs(1);

@@ -100,7 +100,7 @@ impl LogWriter {
     ) {
         let (mut received, mut buffer, mut started_at) = (Vec::new(), Vec::new(), Instant::now());
         loop {
-            // A leader proposes no group behind a small one, so any append is worth a sync.
+            // A leader holds small groups back, so any append is worth a sync.
             if let Err(error) = self.writes.wait_for_turn(started_at, || true) {
                 _ = failure.set(error);
             }
