@@ -60,6 +60,8 @@ time; [docs/](../docs/) describes the current one.
 - [Storage speed, change by change](storage-speed.md)
 - [A write-back store](storage-write-back.md)
 - [Several syncs in flight](syncs-in-flight.md)
+- [Bulk copies: a new Raft node, and a large account](bulk-copies.md)
+- [The large relay on a shared disk](large-relay-disk.md)
 
 ## Directory and leases
 

@@ -43,6 +43,19 @@ each of five mutants: no truncation, a lag that is ignored, one that is too high
 ## One buffer
 
 A group's payload was copied to append the mirror's head row, decoded again, and framed in a new allocation. The log now frames the payload and the head row directly, in a reused buffer. In
-a profile, the remaining copies and the hash of the log's thread take under 0.5% of a relay, and its system calls 1.6%, so the commits of a group are still concatenated once.
+a profile, the remaining copies and the hash of the log's thread took under 0.5% of a relay, and its system calls 1.6%.
 
-Not built: overlapping a Raft log, whose leader also waits for each small group's confirmation.
+Writers now append their batch to the group's buffer, so the log's thread concatenates nothing and a commit has no allocation of its own. Encoding straight into that buffer would hold the
+queue's lock, and a list of fragments would slow the hash and the cipher. The gain is below those 0.5%, and was not measured.
+
+## A Raft log
+
+Three things were serial: the leader waited for each group under 1 MiB, a follower read no request until the last was durable, and each log had one sync in flight.
+
+| Three nodes, 500 messages/s each way, syncs of 40 ms; development build on a busy machine | p50 ms |
+|---|---|
+| Before | 152, 152, 140 |
+| All three overlap, but the leader waits after any group under 4 KiB | 145, 138, 151 |
+| The leader waits only while less than 4 KiB are queued | 291, 355, 399 at a load average of 200, where the first row had 264, 329, 255: no gain shown |
+
+The second row gained nothing: the group after a large one has only 4 ms of commits, so every other group was small. `small/slow_replicas.toml` cuts the power of the leader, and then of all nodes, while syncs overlap.

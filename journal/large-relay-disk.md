@@ -1,0 +1,37 @@
+# The large relay on a shared disk
+
+Problem: `large_relay.toml --rate-multiplier 2` had never been measured. On an idle 32-core machine it held a p99 of 46 ms for 20 s, and then failed with 36 s. No invariant was violated.
+All 17 relays and their mirrors share one virtual disk, to which they write about 610 MB/s.
+
+| Threads of the 8-core relay, seconds 40 to 130 of one run | CPU-µs per exchange | Bytes written | Busiest thread, cores |
+|---|---|---|---|
+| Event loops | 72 | | 0.45 |
+| Other runtimes | 11 | | 0.24 |
+| Log | 2 | 1,750 | 0.09 |
+| Checkpoints | 8 | 1,330 | 0.35 |
+| Compaction of `timelines`; of the others | 11; 6 | 810; 410 | 0.48 |
+| Its standalone mirror | 3 | 1,730 | 0.13 |
+
+The exchanges are the scheduled ones, of which a part was late, so these costs are too low. No thread was saturated. The machine's cores waited for the disk 15% of the time, and a commit took 21 ms at the median and 493 ms at p99.
+
+## A checkpoint was bound by the latency of syncs
+
+It wrote four keyspaces in turn, with about eight syncs each, and stopped for one more after each 2 MiB. A one-core peer fills its write buffer of 4 MiB in under a second, so syncs of 30 ms stall its commits at any bandwidth.
+Now the keyspaces are written at once, files are synced in the background, a small buffer may double meanwhile, and a mirror syncs up to 4 MiB at a time instead of 1.
+
+Measured only together, with two relays of `memory_mib = 16`, 5 MB/s of messages each and syncs of 40 ms, in a development build on a busy machine:
+
+| | p50 ms | p99 ms |
+|---|---|---|
+| Before | 8,200, 8,500, 6,900 | 15,600, 16,800, 14,600 |
+| After | 2,460, 1,230, 810 | 12,900, 11,200, 9,800 |
+
+Both are still overloaded. `vireo_commit_stall_seconds_total` now shows such waits.
+
+## Not built
+
+| Option | Why |
+|---|---|
+| Body files, with each body written once on the relay | Saves about 900 of the 6,800 bytes for each exchange (computed), and changes the files that [images](mirror-copy-format-3.md) copy |
+| 16 or 32 runs in level 0 of `timelines` | Saves 150 to 300 bytes (computed). After a restart those runs have no filters, so each read visits all |
+| Profile-guided optimization | Not measured. The relay is not bound by its CPU here, and a plain `cargo build` cannot name a stored profile for its dependencies |
