@@ -88,6 +88,7 @@ time; [docs/](../docs/) describes the current one.
 - [Groups: membership and keys](groups.md)
 - [The speed of the library, the CLI and the Python package](library-speed.md)
 - [Read receipts, and what a restored profile may fetch](read-receipts.md)
+- [The losses that remain, by the faults that they need](remaining-losses.md)
 - [Retries in long outages](retries-in-long-outages.md)
 - [Repairing sessions](session-repair.md)
 - [One record of an account's settings](settings-record.md)
