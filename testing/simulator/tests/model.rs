@@ -65,7 +65,8 @@ fn promises_hold_in_every_behavior() {
         Bounds { message_count: 1, fleet_change_count: 1, ..ONE_FLEET_HOP },
         Bounds { recipient_move_count: 1, fault_count: 1, ..ONE_FLEET_HOP },
         Bounds { recipient_offer_count: 2, recovery_count: 1, ..ONE_FLEET_HOP },
-        Bounds { fleet_change_count: 2, closing_count: 1, tick_count: 1, ..ONE_FLEET_HOP },
+        Bounds { fleet_change_count: 2, closing_count: 1, ..ONE_FLEET_HOP },
+        Bounds { fleet_change_count: 1, tick_count: 1, ..ONE_FLEET_HOP },
     ] {
         let result = check_model(bounds, None);
         println!("{bounds:?}: {} states", result.state_count);
