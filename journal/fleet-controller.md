@@ -40,3 +40,31 @@ It found two states in which the fleet never settled:
 | 4,519 | Four voters, two of them on removed machines, one of those erased. The cost chose the healthy one, whose removal is never safe. | A leaving voter that is unhealthy goes first. |
 
 A restart can still cost a quorum if another machine fails in the seconds after the report. No controller can prevent that; the check excludes it.
+
+## Measurements
+
+All on one 32-core machine that was shared with builds and other tests (load average 55 to 160, up to 17% of the time stolen), with debug builds at optimization level 1 and the data on tmpfs.
+They show that the procedures work under load. They do not replace the estimates of CPU cost or of the time to copy a full store.
+
+`testing/workloads/fleet.toml`, one run: 6 cells on 4 machines, 3 peers of ae6e30d, 12,000 accounts, 1,000 messages/s. No invariant was violated.
+
+| Event | Until the controller had nothing left to do | Delivery delay |
+|---|---|---|
+| A fifth machine is added | 4.8 s | At most 1.35 s during these three. Each change of leader interrupted its cell for 0.5 to 0.8 s at the median. |
+| 362 accounts hop | 2.9 s | |
+| A machine is removed | 6.6 s | |
+| A machine is killed | 14.7 s, of which 10 s are `replacement_delay` | p99 1.8 s in the following second |
+
+12 cells on 4 machines, 13,000 accounts, 1,000 messages/s; one machine is killed and replaced, and one is added:
+
+| Run | Cores that the relays got | Delay p50, p99 | Replacement, with the 10 s | Addition | Violations |
+|---|---|---|---|---|---|
+| ae6e30d's relays without a controller (`replication/cells.toml`, scaled down) | | The driver's proxy ran out of descriptors | | | |
+| 1 | 4.2 | 3.1 s, 19 s | 15.6 s | 7.1 s | None |
+| 2 | 3.6 | 3.6 s, 41 s | 15.7 s | 9.3 s | None |
+| 3, four driver processes | 1.8 | 23 s, 74 s | 26 s | 29 s | None |
+
+The delay was there from the first second, before any fault, while a commit inside a relay took 12 ms. The first guess was a starved driver, which run 3 was to test, but that run got half of the cores. The cause is therefore not
+established; 37 relay processes on 2 to 4 cores is the likely one. Run 1 also had 12,500 TLS handshakes, a third of them abandoned, against 3,600 with six cells and half as many
+connected devices: a device that gets a slow answer tries the other nodes, which adds load to a fleet that lacks CPU. Check that first on separate machines. An exchange cost 3.1 to 4.6 ms of CPU at about 2 commit groups each, against an estimate of 0.45 ms for a cell at 1,040 messages/s. At 77 messages/s a
+cell batches nothing, so a fleet should not have more cells than its load needs. The default is 9.

@@ -14,6 +14,9 @@
 | Who schedules hops | `rebalance` sends batches, and stores nothing. | The drain's scheduler: it is built to empty a closed relay. |
 | The rate of hops | 500 a second, in the command | A limit in the directory: a hostile relay can already move its own accounts at any rate. |
 
+A cell is retired with existing commands in sequence: hops, a drain for the accounts that allow only particular relays, and `relay decommission` on its stopped store. Deleting its nodes as soon as the drain
+is complete would have been shorter, but loses the archives of recovered accounts, which only that command looks for.
+
 ## The rule
 
 A hop needed a closing home. It now also commits between two relays whose own records are of one fleet and list each other, up to hop 1,024. The other conditions stay: the release, an open

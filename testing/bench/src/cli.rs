@@ -122,6 +122,12 @@ pub struct NodeArguments {
     /// Machines on which `serve` runs the relays. Host i is in site i mod 4
     #[arg(long, value_delimiter = ',', requires = "key_seed", help_heading = "Across machines")]
     pub hosts: Vec<String>,
+    /// The fleet.toml of a running fleet in that federation, which is the workload's [fleet]
+    #[arg(long, value_name = "FILE", requires_all = ["hosts", "fleet_agents"], help_heading = "Across machines")]
+    pub fleet_config: Option<PathBuf>,
+    /// HOST:PORT of the agent on each of its machines, the spare ones included
+    #[arg(long, value_delimiter = ',', value_parser = parse_agent, requires = "fleet_config", help_heading = "Across machines")]
+    pub fleet_agents: Vec<(String, u16)>,
     /// Machines on which `serve` runs the directory [default: --hosts]
     #[arg(long, value_delimiter = ',', requires = "hosts", help_heading = "Across machines")]
     pub directory_hosts: Vec<String>,
@@ -171,4 +177,10 @@ fn parse_multiplier(text: &str) -> Result<f64> {
     let value: f64 = text.parse()?;
     ensure!(value > 0.0 && value.is_finite(), "expected a positive finite number");
     Ok(value)
+}
+
+fn parse_agent(text: &str) -> Result<(String, u16), String> {
+    let agent =
+        text.rsplit_once(':').and_then(|(host, port)| Some((host.to_owned(), port.parse().ok()?)));
+    agent.ok_or_else(|| format!("expected HOST:PORT, got {text:?}"))
 }

@@ -109,6 +109,10 @@ async fn rebalance_moves_only_consenting_accounts_to_a_new_cell_which_keeps_the_
         assert_eq!(account.read_texts().await, ["before", "after"]);
     }
 
+    let home =
+        fleet.run_command(&["admin", "accounts", &accounts[0].id.to_string()]).await.unwrap();
+    assert_eq!((&home["cell"], &home["state"]), (&1.into(), &"active".into()));
+
     let peer_config = federation.get_node(0).config_path.to_str().unwrap();
     let block = run_cli(
         &["admin", "--config", peer_config, "block", "--fleet", &first_cell.to_string()],
@@ -174,4 +178,34 @@ async fn adopted_relay_keeps_its_accounts_after_its_machine_is_switched_off() {
     stop_node(node).await;
     sender.deliver_text(recipient.id, "after").await;
     assert_eq!(recipient.read_texts().await, ["before", "after"]);
+}
+
+#[tokio::test]
+async fn cell_is_retired_only_after_its_last_account_has_left() {
+    let federation = start_federation(Some(FleetSpec { cell_count: 2, ..FleetSpec::new(3) })).await;
+    let fleet = federation.cluster().fleet().unwrap();
+    let ([first_cell, second_cell], sender) =
+        ([0, 1].map(|index| fleet.cells[index].0), federation.create_account(0).await);
+    let movable = TestAccount::register(&federation.client, second_cell, &[]).await;
+    let pinned = TestAccount::register(&federation.client, second_cell, &[]).await;
+    allow_any_relay(&federation, &movable).await;
+    wait_for_account_counts(fleet, &[0, 2]).await;
+    sender.deliver_text(movable.id, "before").await;
+
+    run_fleet_command(fleet, &["rebalance", "--cells", "1"]).await.expect_error("usage");
+    let arguments = ["rebalance", "--cells", "1", "--yes"];
+    run_fleet_command(fleet, &arguments).await.expect_error("drain_stalled");
+    sender.deliver_text(pinned.id, "before").await;
+    pinned.move_to(first_cell).await.unwrap();
+    wait_for_account_counts(fleet, &[2, 0]).await;
+    assert_eq!(fleet.run_command(&arguments).await.unwrap()["retired_cells"][0], 1);
+    assert_eq!(
+        list_values(&fleet.wait_until_settled().await.unwrap(), "machines", "node_count"),
+        [1; 3]
+    );
+    for account in [movable, pinned] {
+        assert_eq!(federation.look_up_route(account.id).await.unwrap().home, first_cell);
+        sender.deliver_text(account.id, "after").await;
+        assert_eq!(account.read_texts().await, ["before", "after"]);
+    }
 }

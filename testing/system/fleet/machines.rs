@@ -1,12 +1,14 @@
 //! The agents and the controller.
 
 use std::fs;
+use std::os::unix::fs::symlink;
+use std::process::Command;
 
 use serde_json::Value;
 use vireo_cluster::{FleetSpec, LocalFleet};
 
 use super::{list_values, run_fleet_command, start_federation};
-use crate::support::{TestAccount, run_cli, wait_until};
+use crate::support::{BINARY, TestAccount, TestFederation, run_cli, wait_until};
 
 fn count_nodes(status: &Value) -> Vec<Option<u64>> {
     list_values(status, "machines", "node_count").iter().map(Value::as_u64).collect()
@@ -142,4 +144,30 @@ async fn mistakes_of_the_operator_get_an_error_or_have_no_effect() {
         let detail = run_fleet_command(fleet, &["status"]).await.expect_error("invalid_config");
         assert!(detail.contains(expected), "{detail}");
     }
+}
+
+#[tokio::test]
+async fn new_binary_restarts_every_node() {
+    let federation = TestFederation::start_with(0, |spec| {
+        (spec.network, spec.preload, spec.cluster.directory_voter_count) = (None, false, 1);
+        spec.cluster.fleet = Some(FleetSpec { cell_count: 1, ..FleetSpec::new(3) });
+        spec.cluster.binary = spec.cluster.root_directory.join("vireo");
+        symlink(BINARY, &spec.cluster.binary).unwrap();
+    })
+    .await;
+    let fleet = federation.cluster().fleet().unwrap();
+    let [binary, link, script, starts] =
+        ["vireo", "link", "script", "starts"].map(|name| federation.root_directory().join(name));
+    let text =
+        format!("#!/bin/sh\n[ \"$1\" = relay ] && echo >> {starts:?}\nexec {BINARY:?} \"$@\"\n");
+    // A child process writes it, because a file that another thread's child inherits open cannot be executed.
+    let install = Command::new("sh")
+        .args(["-c", "printf %s \"$1\" > \"$2\" && chmod +x \"$2\"", "sh", &text])
+        .arg(&script)
+        .status();
+    assert!(install.unwrap().success());
+    symlink(script, &link).unwrap();
+    fs::rename(link, binary).unwrap();
+    fleet.wait_until_settled().await.unwrap();
+    assert_eq!(fs::read_to_string(starts).unwrap(), "\n".repeat(3));
 }

@@ -31,6 +31,8 @@ pub struct FleetSpec {
     pub cell_count: usize,
     /// TOML that is merged into `fleet.toml`.
     pub config_overrides: Table,
+    /// A running fleet to use instead: its `fleet.toml`, and the host and port of each agent.
+    pub external: Option<(PathBuf, Vec<(String, u16)>)>,
 }
 
 impl FleetSpec {
@@ -41,6 +43,7 @@ impl FleetSpec {
             spare_machine_count: 0,
             cell_count: machine_count,
             config_overrides: Table::new(),
+            external: None,
         }
     }
 }
@@ -58,7 +61,8 @@ pub struct LocalFleet {
     spec: FleetSpec,
     binary: PathBuf,
     root_directory: PathBuf,
-    first_host: Ipv4Addr,
+    /// The host and the port of each agent.
+    agents: Vec<(String, u16)>,
     /// By the name of the log file.
     processes: Mutex<BTreeMap<String, Child>>,
 }
@@ -80,8 +84,17 @@ impl LocalFleet {
         let first_host = Ipv4Addr::new(127, 128 | federation.id.0[0], federation.id.0[1], 1);
         let (directory, url) =
             (root_directory.join("fleet"), format!("https://{first_host}:{ENTRY_PORT}"));
-        let config_path = directory.join("fleet.toml");
-        if !config_path.exists() {
+        let get_agent =
+            |index| (Ipv4Addr::from_bits(first_host.to_bits() + index).to_string(), AGENT_PORT);
+        let local_fleet =
+            (directory.join("fleet.toml"), (0..total_count as u32).map(get_agent).collect());
+        let (config_path, agents) = spec.external.clone().unwrap_or(local_fleet);
+        ensure!(
+            agents.len() == total_count,
+            "{} hosts are given for the fleet's {total_count} machines",
+            agents.len()
+        );
+        if spec.external.is_none() && !config_path.exists() {
             let federation_path = root_directory.join("federation.toml");
             vireo_config::write_federation_file(&federation_path, federation)?;
             let (option, path) = adopted_config
@@ -102,27 +115,35 @@ impl LocalFleet {
             ensure!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
         }
         let record: Signed<FleetRecord> =
-            vireo_config::load_toml(&directory.join("fleet-record.toml"))?;
+            vireo_config::load_toml(&config_path.with_file_name("fleet-record.toml"))?;
+        ensure!(
+            spec.external.is_none() || record.cells.len() == spec.cell_count,
+            "the fleet has {} cells, expected {}",
+            record.cells.len(),
+            spec.cell_count
+        );
         let (spec, binary, cells, processes) =
             (spec.clone(), cluster.binary.clone(), Vec::new(), Mutex::default());
         let mut fleet = Self {
             id: record.fleet,
-            url,
+            url: record.url.clone(),
             config_path,
             cells,
             spec,
             binary,
             root_directory,
-            first_host,
+            agents,
             processes,
         };
-        fleet.update_config(toml! {
-            [relay]
-            admission = { registrations = "open", moves = "open" }
-            peers.allow_private_addresses = true
-            rate_limits.enabled = false
-        })?;
-        fleet.update_config(fleet.spec.config_overrides.clone())?;
+        if fleet.spec.external.is_none() {
+            fleet.update_config(toml! {
+                [relay]
+                admission = { registrations = "open", moves = "open" }
+                peers.allow_private_addresses = true
+                rate_limits.enabled = false
+            })?;
+            fleet.update_config(fleet.spec.config_overrides.clone())?;
+        }
         let list_nodes = |cell_index| {
             (0..total_count).map(|index| fleet.create_node_handle(index, cell_index)).collect()
         };
@@ -138,6 +159,9 @@ impl LocalFleet {
 
     /// Starts the first machines and the controller, without waiting for the cells.
     pub async fn start(&self) -> Result<()> {
+        if self.spec.external.is_some() {
+            return Ok(());
+        }
         for index in 0..self.spec.machine_count {
             self.add_machine(index).await?;
         }
@@ -223,9 +247,9 @@ impl LocalFleet {
         Ok(serde_json::from_str(stdout.lines().next_back().unwrap_or("null"))?)
     }
 
-    /// Returns the IP address of a machine.
+    /// Returns the host of a machine.
     pub fn get_host(&self, index: usize) -> String {
-        Ipv4Addr::from_bits(self.first_host.to_bits() + index as u32).to_string()
+        self.agents[index].0.clone()
     }
 
     /// Returns the `--data-dir` of a machine's agent.
@@ -242,7 +266,7 @@ impl LocalFleet {
         Machine {
             id: MachineId([0; 32]),
             host: self.get_host(index),
-            port: AGENT_PORT,
+            port: self.agents[index].1,
             domain: None,
             is_removed: false,
         }
@@ -252,11 +276,14 @@ impl LocalFleet {
     fn create_node_handle(&self, machine_index: usize, cell_index: usize) -> Arc<Node> {
         let [metrics, service, replication] =
             [NodePort::Metrics, NodePort::Api, NodePort::Replication].map(|port| {
-                let advertised_address =
-                    self.get_machine(machine_index).get_node_address(cell_index, port);
+                let machine = self.get_machine(machine_index);
                 Listener {
-                    listen_address: advertised_address.parse().expect("the host is an IP address"),
-                    advertised_address,
+                    listen_address: (
+                        Ipv4Addr::UNSPECIFIED,
+                        machine.get_node_port(cell_index, port),
+                    )
+                        .into(),
+                    advertised_address: machine.get_node_address(cell_index, port),
                 }
             });
         let addresses =

@@ -34,7 +34,7 @@ pub struct ClusterSpec {
     pub directory_config_overrides: toml::Table,
     /// The relays, by index.
     pub relays: Vec<RelaySpec>,
-    /// A fleet beside the relays. It needs the loopback placement, and is not proxied.
+    /// A fleet beside the relays. It is not proxied.
     pub fleet: Option<crate::FleetSpec>,
 }
 

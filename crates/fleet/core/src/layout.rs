@@ -3,7 +3,8 @@
 use std::time::Duration;
 
 use crate::{
-    Action, GroupReport, MachineState, NodePort, NodeReport, Observation, Plan, Step, VOTER_COUNT,
+    Action, CellPhase, GroupReport, MachineState, NodePort, NodeReport, Observation, Plan, Step,
+    VOTER_COUNT,
 };
 
 /// A plan with an observation of its machines.
@@ -11,7 +12,7 @@ pub struct Layout<'a> {
     pub(crate) plan: &'a Plan,
     pub(crate) observation: &'a Observation,
     replacement_delay: Duration,
-    /// For each cell of the plan; `None` if no reachable node knows a leader.
+    /// For each cell of the plan; `None` if no reachable node knows a leader, or it does not serve.
     pub cells: Vec<Option<CellLayout<'a>>>,
 }
 
@@ -124,14 +125,16 @@ impl<'a> Layout<'a> {
     }
 
     fn is_stable(&self) -> bool {
-        self.cells.iter().all(|cell| cell.as_ref().is_some_and(CellLayout::is_stable))
+        let mut cells =
+            self.plan.cells.iter().zip(&self.cells).filter(|(cell, _)| cell.is_serving());
+        cells.all(|(_, layout)| layout.as_ref().is_some_and(CellLayout::is_stable))
     }
 
     fn may_have_nodes(&self, machine_index: usize) -> bool {
         let may_be_member = |(cell, layout): (&crate::Cell, &Option<CellLayout>)| match layout {
             Some(layout) => (layout.voters.iter().chain(&layout.joiners))
                 .any(|member| member.machine_index == Some(machine_index)),
-            None => cell.is_founded,
+            None => cell.is_founded && cell.phase != CellPhase::Retired,
         };
         self.list_nodes(machine_index).is_some_and(|nodes| !nodes.is_empty())
             || self.plan.cells.iter().zip(&self.cells).any(may_be_member)
@@ -142,6 +145,8 @@ impl<'a> Layout<'a> {
     fn decide_restarts(&self) -> Vec<Step> {
         let list_restarts = |machine_index| {
             let nodes = self.list_nodes(machine_index).into_iter().flatten();
+            let nodes =
+                nodes.filter(|node| self.cells.get(node.cell_index).is_some_and(Option::is_some));
             Vec::from_iter(nodes.filter(|node| node.is_outdated).map(|node| Step {
                 machine_index,
                 cell_index: node.cell_index,
@@ -154,6 +159,7 @@ impl<'a> Layout<'a> {
     fn locate_cell(&self, cell_index: usize) -> Option<CellLayout<'a>> {
         let views = self
             .list_machines()
+            .filter(|_| self.plan.cells[cell_index].is_serving())
             .filter_map(|index| Some((index, self.get_node(index, cell_index)?.group.as_ref()?)));
         let (reporter_index, group) = views.max_by_key(|(index, group)| {
             (group.term, self.get_address(*index, cell_index) == group.leader)

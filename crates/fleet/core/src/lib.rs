@@ -16,6 +16,6 @@ mod step;
 pub use hops::{Transfer, plan_transfers};
 pub use layout::{CellLayout, Layout, Member};
 pub use lease::{COMMAND_LIFETIME, CONTROLLER_LEASE_DURATION, ControllerLease, LeaseError, Ticket};
-pub use plan::{Cell, Machine, NodePort, Plan, PlanError, Revision, VOTER_COUNT};
+pub use plan::{Cell, CellPhase, Machine, NodePort, Plan, PlanError, Revision, VOTER_COUNT};
 pub use report::{GroupMember, GroupReport, MachineState, NodeReport, Observation};
 pub use step::{Action, Step};

@@ -3,7 +3,7 @@
 //! A node moves in three steps, each decided from a new observation: an empty node joins, the
 //! voter without which the cell costs least is removed, and its files are deleted.
 
-use crate::{Action, CellLayout, Layout, Member, Plan, Step, VOTER_COUNT};
+use crate::{Action, Cell, CellLayout, CellPhase, Layout, Member, Plan, Step, VOTER_COUNT};
 
 /// The number of stores that a machine copies at once.
 const MAX_INCOMING_NODE_COUNT: usize = 3;
@@ -47,9 +47,18 @@ impl Layout<'_> {
         let mut steps = Vec::new();
         for (cell_index, mut target) in targets.into_iter().enumerate() {
             let Some(cell) = &self.cells[cell_index] else {
-                steps.extend(match self.plan.cells[cell_index].is_founded {
-                    true => self.decide_revival(cell_index),
-                    false => self.decide_founding(cell_index),
+                steps.extend(match &self.plan.cells[cell_index] {
+                    Cell { phase: CellPhase::Stopped, .. } => Vec::new(),
+                    Cell { phase: CellPhase::Retired, .. } => {
+                        let create_step = |machine_index| Step {
+                            machine_index,
+                            cell_index,
+                            action: Action::DeleteNode,
+                        };
+                        target.into_iter().flatten().map(create_step).collect()
+                    }
+                    Cell { is_founded: true, .. } => self.decide_revival(cell_index),
+                    Cell { is_founded: false, .. } => self.decide_founding(cell_index),
                 });
                 continue;
             };

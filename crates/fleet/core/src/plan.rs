@@ -46,6 +46,34 @@ pub struct Cell {
     pub founders: Vec<String>,
     /// Whether its group has had a leader, after which no node may create one.
     pub is_founded: bool,
+    /// How far its retirement has come.
+    pub phase: CellPhase,
+}
+
+/// The steps of a cell's retirement. Only `vireo fleet rebalance` changes it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum CellPhase {
+    /// It takes accounts.
+    Open,
+    /// Its accounts are leaving.
+    Closing,
+    /// It is empty, and its nodes keep their files but do not run.
+    Stopped,
+    /// The directory has decommissioned it, so its nodes are deleted.
+    Retired,
+}
+
+impl Cell {
+    /// Describes a cell that has no group yet.
+    pub fn new(id: RelayId) -> Self {
+        Self { id, founders: Vec::new(), is_founded: false, phase: CellPhase::Open }
+    }
+
+    /// Returns whether its nodes should run.
+    pub fn is_serving(&self) -> bool {
+        matches!(self.phase, CellPhase::Open | CellPhase::Closing)
+    }
 }
 
 /// Identifies the content of a [`Plan`] and of the fleet's settings.
@@ -147,6 +175,11 @@ impl Plan {
         }
         self.machines[machine_index].is_removed = true;
         Ok(())
+    }
+
+    /// Returns the indices of the cells in `phase`.
+    pub fn list_cells(&self, phase: CellPhase) -> Vec<usize> {
+        (0..self.cells.len()).filter(|&index| self.cells[index].phase == phase).collect()
     }
 
     /// Starts a new revision if the plan or the encoded `settings` differ from the current one.

@@ -36,6 +36,8 @@ pub(crate) enum Request {
     },
     /// Calls a node's admin API, with `POST` if there is a body. Answered with its JSON.
     CallNode { cell_index: usize, path: String, body: Option<serde_json::Value> },
+    /// Runs `vireo relay decommission` for a stopped node. Answered with a [`CommandOutput`].
+    Decommission { cell_index: usize },
     /// Runs `vireo admin` for a node. Answered with a [`CommandOutput`].
     RunAdminCommand { cell_index: usize, arguments: Vec<String> },
 }
@@ -67,7 +69,7 @@ pub struct MachineReport {
     pub nodes: Vec<NodeReport>,
 }
 
-/// The result of `vireo admin`.
+/// The result of a command for a node.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct CommandOutput {
     /// Whether the exit code was 0.

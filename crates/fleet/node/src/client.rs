@@ -96,6 +96,15 @@ impl AgentClient {
             .await
     }
 
+    /// Runs `vireo relay decommission` for a stopped node, which refuses if anything would be lost.
+    pub async fn decommission_cell(
+        &self,
+        machine: &Machine,
+        cell_index: usize,
+    ) -> Result<CommandOutput> {
+        self.send_request(machine, Request::Decommission { cell_index }, CALL_TIMEOUT).await
+    }
+
     pub(crate) async fn send_request<T: DeserializeOwned>(
         &self,
         machine: &Machine,

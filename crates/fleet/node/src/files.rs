@@ -9,7 +9,7 @@ use vireo_config::{
     read_federation_file, read_key_file, read_text_file, replace_private_file, write_config_file,
     write_federation_file, write_key_file,
 };
-use vireo_fleet_core::{Cell, Plan};
+use vireo_fleet_core::{Cell, CellPhase, Plan};
 use vireo_protocol::{Digest, FederationInfo, FleetId, FleetRecord, MAX_CELL_COUNT, SecretKey};
 
 use crate::api::MachineSettings;
@@ -51,7 +51,7 @@ impl Fleet {
         let mut plan = Plan::default();
         if let Some((key, address)) = new.adopted_relay {
             write_key_file(&directory.join(ADOPTED_KEY_FILE_NAME), &key)?;
-            plan.cells.push(Cell { id: key.to_id(), founders: vec![address], is_founded: false });
+            plan.cells.push(Cell { founders: vec![address], ..Cell::new(key.to_id()) });
         }
         write_json_file(&directory.join(PLAN_FILE_NAME), &plan)?;
         let fleet = Self::open(&config_path)?;
@@ -96,15 +96,16 @@ impl Fleet {
         Ok(self.update_plan_and_settings(change)?.0)
     }
 
-    /// Extends `plan` to `cell_count` cells.
+    /// Adds cells until `plan` has `cell_count` open ones.
     pub fn add_cells(&self, plan: &mut Plan, cell_count: usize) -> Result<()> {
+        let added_count = cell_count.saturating_sub(plan.list_cells(CellPhase::Open).len());
+        let total_count = plan.cells.len().saturating_add(added_count);
         ensure!(
-            cell_count <= MAX_CELL_COUNT,
-            "--cells is {cell_count}, expected at most {MAX_CELL_COUNT}"
+            total_count <= MAX_CELL_COUNT,
+            "the fleet would have {total_count} cells, retired ones included, expected at most {MAX_CELL_COUNT}"
         );
-        for index in plan.cells.len()..cell_count {
-            let id = self.derive_cell_key(index).to_id();
-            plan.cells.push(Cell { id, founders: Vec::new(), is_founded: false });
+        for index in plan.cells.len()..total_count {
+            plan.cells.push(Cell::new(self.derive_cell_key(index).to_id()));
         }
         Ok(())
     }
@@ -136,7 +137,12 @@ impl Fleet {
             fleet: self.get_id(),
             version: plan.get_revision().map_or(0, |revision| revision.number as u64),
             url: config.url.clone(),
-            cells: plan.cells.iter().map(|cell| cell.id).collect(),
+            cells: plan
+                .cells
+                .iter()
+                .filter(|cell| cell.phase != CellPhase::Retired)
+                .map(|cell| cell.id)
+                .collect(),
         };
         let record = self.key.sign(federation.id, record);
         if plan != stored {

@@ -1,11 +1,13 @@
 //! `vireo fleet admin`: runs a command of `vireo admin` on the leaders of the cells.
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Result, ensure};
 use futures_util::future::join_all;
 use serde_json::{Value, json};
+use vireo_core::{AccountState, AccountSummary};
 use vireo_fleet::{CommandOutput, Fleet};
+use vireo_protocol::AccountId;
 
-use super::status::Snapshot;
+use super::status::{Leaders, Snapshot};
 use crate::error::CodedError;
 use crate::output::Output;
 
@@ -45,18 +47,25 @@ pub(super) async fn run_command(
     let cell_index = cell_index.or(matches!(command, "invite" | "invites").then_some(0));
     let snapshot = Snapshot::take(fleet).await?;
     let leaders = snapshot.list_leaders();
-    let indices = cell_index.map_or(0..leaders.len(), |index| index..index.saturating_add(1));
-    let detail = format!("--cell is {}, expected less than {}", indices.start, leaders.len());
-    ensure!(indices.end <= leaders.len(), CodedError::new("not_found", detail));
+    let account = arguments.iter().find_map(|argument| argument.parse().ok());
+    let indices = match (cell_index, account) {
+        (Some(index), _) => leaders.get_machine(index).map(|_| vec![index])?,
+        (None, Some(account)) if HOME_COMMANDS.contains(&command) => {
+            find_homes(fleet, &leaders, account).await?
+        }
+        (None, _) => leaders.list_cells(),
+    };
     if output.is_json() {
         arguments.insert(0, "--json".into());
     }
     let run_on_cell = async |index: usize| {
-        let leader = leaders[index].context("the cell has no reachable leader")?;
+        let leader = leaders.get_machine(index)?;
         fleet.agents.run_admin_command(leader, index, arguments.clone()).await
     };
     let mut failed_cells = Vec::new();
-    for (index, result) in indices.clone().zip(join_all(indices.map(&run_on_cell)).await) {
+    for (index, result) in
+        indices.iter().copied().zip(join_all(indices.iter().copied().map(&run_on_cell)).await)
+    {
         failed_cells
             .extend((!result.as_ref().is_ok_and(|result| result.is_success)).then_some(index));
         let prefix = if cell_index.is_some() { String::new() } else { format!("cell {index}: ") };
@@ -68,6 +77,29 @@ pub(super) async fn run_command(
     let detail = format!("the command failed on the cells {failed_cells:?}");
     ensure!(failed_cells.is_empty(), CodedError::new("cells_failed", detail));
     Ok(())
+}
+
+/// Returns the cells that host `account`, which are two during its hop.
+async fn find_homes(
+    fleet: &Fleet,
+    leaders: &Leaders<'_>,
+    account: AccountId,
+) -> Result<Vec<usize>> {
+    let path = format!("/accounts/{account}");
+    let find_account = async |index| {
+        let summary: AccountSummary = fleet
+            .agents
+            .call_node(leaders.get_machine(index).ok()?, index, &path, None)
+            .await
+            .ok()?;
+        (summary.state != AccountState::Departed).then_some(index)
+    };
+    let homes = Vec::from_iter(
+        join_all(leaders.list_cells().into_iter().map(&find_account)).await.into_iter().flatten(),
+    );
+    let detail = format!("no reachable cell hosts {account}");
+    ensure!(!homes.is_empty(), CodedError::new("account_not_found", detail));
+    Ok(homes)
 }
 
 fn print_cell_output(
@@ -88,3 +120,6 @@ fn print_cell_output(
     result.stderr.lines().for_each(|line| output.print_note(format_args!("{prefix}{line}")));
     Ok(())
 }
+
+/// The commands that only an account's home can execute.
+const HOME_COMMANDS: [&str; 4] = ["accounts", "delete", "discard-entries", "message"];

@@ -105,13 +105,19 @@ fn check_machines(snapshot: &Snapshot) -> Vec<Finding> {
 
 fn check_cells(snapshot: &Snapshot) -> Vec<Finding> {
     let (layout, cells, mut findings) = (snapshot.get_layout(), snapshot.list_cells(), Vec::new());
-    for (status, located) in cells.iter().zip(&layout.cells) {
+    for status in &cells {
+        let located = &layout.cells[status.index];
         let indices =
             located.iter().flat_map(|cell| &cell.voters).filter_map(|voter| voter.machine_index);
         let domains = Vec::from_iter(
             indices.filter_map(|index| snapshot.plan.machines[index].domain.as_ref()),
         );
         let (severity, detail, fix) = match status.state {
+            CellCondition::Healthy | CellCondition::Stopped if status.is_retiring => (
+                Severity::Warning,
+                "its retirement is unfinished",
+                "Run `vireo fleet rebalance`.".into(),
+            ),
             CellCondition::Starting => {
                 (Severity::Error, "it has not started", describe_founding(snapshot, status.index))
             }
@@ -130,7 +136,7 @@ fn check_cells(snapshot: &Snapshot) -> Vec<Finding> {
                 "two of its voters share a failure domain",
                 format!("Add machines until the fleet has {VOTER_COUNT} domains."),
             ),
-            CellCondition::Healthy | CellCondition::Moving => continue,
+            CellCondition::Healthy | CellCondition::Moving | CellCondition::Stopped => continue,
         };
         findings.push(Finding {
             cell: Some(status.index),

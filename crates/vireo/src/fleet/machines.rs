@@ -10,7 +10,8 @@ use crate::error::CodedError;
 use crate::node_files::is_private_host;
 use crate::output::Output;
 
-pub(super) const DEFAULT_AGENT_PORT: u16 = 7400;
+/// Above the default ports of a directory node and a relay, which may share the machine.
+pub(super) const DEFAULT_AGENT_PORT: u16 = 7500;
 
 #[derive(clap::Args)]
 pub(crate) struct AddOptions {

@@ -5,6 +5,7 @@ mod doctor;
 mod init;
 mod machines;
 mod rebalance;
+mod retirement;
 mod services;
 mod status;
 
@@ -43,7 +44,7 @@ enum Command {
     AddMachine(machines::AddOptions),
     /// Move the nodes of a machine to the others, and forget it
     RemoveMachine(machines::RemoveOptions),
-    /// Move accounts until all cells have about as many
+    /// Move accounts until all cells have about as many; also adds and retires cells
     Rebalance(rebalance::Options),
     /// Show the machines and the cells
     Status {

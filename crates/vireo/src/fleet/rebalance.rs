@@ -1,24 +1,29 @@
-//! `vireo fleet rebalance`: adds cells, and moves accounts until all cells have about as many.
+//! `vireo fleet rebalance`: adds or closes cells, and moves accounts until all cells have about as many.
 
 use std::collections::HashSet;
+use std::num::NonZeroUsize;
 
 use anyhow::{Context, Result, ensure};
 use futures_util::future::join_all;
 use indicatif::ProgressBar;
 use serde_json::{Value, json};
 use vireo_fleet::{Fleet, move_accounts};
-use vireo_fleet_core::{Machine, plan_transfers};
+use vireo_fleet_core::{CellPhase, plan_transfers};
 use vireo_relay::moderation::{Decision, DecisionRequest};
 
-use super::status::{Snapshot, wait_for_controller};
+use super::retirement::retire_cell;
+use super::status::{CellCondition, CellStatus, Leaders, Snapshot, wait_for_controller};
 use crate::error::CodedError;
 use crate::output::Output;
 
 #[derive(clap::Args)]
 pub(crate) struct Options {
-    /// First add cells until the fleet has this many
+    /// Add cells, or retire the newest ones, until the fleet has this many
     #[arg(long = "cells", value_name = "N", conflicts_with = "dry_run")]
-    cell_count: Option<usize>,
+    cell_count: Option<NonZeroUsize>,
+    /// Confirm that a retired cell can never serve again
+    #[arg(long, requires = "cell_count")]
+    yes: bool,
     /// Show how many accounts would move, and move none
     #[arg(long)]
     dry_run: bool,
@@ -28,18 +33,17 @@ pub(super) async fn run_command(fleet: &Fleet, options: Options, output: Output)
     let _lock = fleet.lock_command("rebalance")?;
     let mut snapshot = Snapshot::take(fleet).await?;
     if let Some(cell_count) = options.cell_count {
-        snapshot = add_cells(fleet, cell_count, output).await?;
+        snapshot = set_cell_count(fleet, cell_count.get(), options.yes, output).await?;
     }
     let (cells, leaders) = (snapshot.list_cells(), snapshot.list_leaders());
-    let describe_outage = |index| {
-        CodedError::new(
-            "unavailable",
-            format!("cell {index} has no reachable leader; no account was moved"),
-        )
-    };
-    let counts =
-        cells.iter().map(|cell| cell.account_count.ok_or_else(|| describe_outage(cell.index)));
-    let transfers = plan_transfers(&counts.collect::<Result<Vec<_>, _>>()?);
+    let (mut open, mut closing) = (Vec::new(), Vec::new());
+    for cell in cells.iter().filter(|cell| cell.state != CellCondition::Stopped) {
+        let detail = format!("cell {} has no reachable leader; no account was moved", cell.index);
+        let account_count =
+            cell.account_count.ok_or_else(|| CodedError::new("unavailable", detail))?;
+        if cell.is_retiring { &mut closing } else { &mut open }.push((cell.index, account_count));
+    }
+    let transfers = plan_transfers(&open, &closing);
     let planned_count: u64 = transfers.iter().map(|transfer| transfer.account_count).sum();
     if options.dry_run {
         let value = json!({ "planned_count": planned_count, "transfers": transfers });
@@ -53,8 +57,7 @@ pub(super) async fn run_command(fleet: &Fleet, options: Options, output: Output)
     );
     let rate = ACCOUNTS_PER_SECOND / sources.len() as f64;
     let runs = sources.iter().map(async |transfers| {
-        let leader = leaders[transfers[0].source_index]
-            .ok_or_else(|| describe_outage(transfers[0].source_index))?;
+        let leader = leaders.get_machine(transfers[0].source_index)?;
         move_accounts(&fleet.agents, &snapshot.plan, leader, transfers, rate, |count| {
             progress.inc(count)
         })
@@ -69,21 +72,26 @@ pub(super) async fn run_command(fleet: &Fleet, options: Options, output: Output)
         )
     })?;
     let mut text = format!("Moved {moved_count} accounts.");
-    if moved_count < planned_count {
+    let retired_cells =
+        Vec::from_iter(cells.iter().filter(|cell| cell.is_retiring).map(|cell| cell.index));
+    for &cell_index in &retired_cells {
+        retire_cell(fleet, cell_index, output).await?;
+        text += &format!(" Cell {cell_index} is retired.");
+    }
+    if moved_count < planned_count && retired_cells.is_empty() {
         text += &format!(
             " {} more would balance the cells, but their users' standby policies allow no hop.",
             planned_count - moved_count
         );
     }
     output
-        .print_result(&json!({ "planned_count": planned_count, "moved_count": moved_count }), text)
+        .print_result(&json!({ "planned_count": planned_count, "moved_count": moved_count, "retired_cells": retired_cells }), text)
 }
 
 /// Gives each cell the suspensions, blocks and limits of the first one, so that no hop ends them.
-async fn copy_restrictions(fleet: &Fleet, leaders: &[Option<&Machine>]) -> Result<()> {
+async fn copy_restrictions(fleet: &Fleet, leaders: &Leaders<'_>) -> Result<()> {
     let call_cell = async |index: usize, body| {
-        let leader =
-            leaders[index].with_context(|| format!("cell {index} has no reachable leader"))?;
+        let leader = leaders.get_machine(index)?;
         fleet.agents.call_node::<Value>(leader, index, "/restrictions", body).await
     };
     let list_decisions = async |index| {
@@ -102,24 +110,38 @@ async fn copy_restrictions(fleet: &Fleet, leaders: &[Option<&Machine>]) -> Resul
         }
         Ok(())
     };
-    join_all((1..leaders.len()).map(&update_cell)).await.into_iter().collect()
+    join_all(leaders.list_cells().into_iter().skip(1).map(&update_cell)).await.into_iter().collect()
 }
 
-async fn add_cells(fleet: &Fleet, cell_count: usize, output: Output) -> Result<Snapshot> {
-    fleet.update_plan(|plan| {
-        let detail =
-            format!("--cells is {cell_count}, and the fleet already has {}", plan.cells.len());
-        ensure!(cell_count >= plan.cells.len(), CodedError::new("usage", detail));
+/// Returns once every machine knows which cells are open, and those serve.
+async fn set_cell_count(
+    fleet: &Fleet,
+    cell_count: usize,
+    may_retire: bool,
+    output: Output,
+) -> Result<Snapshot> {
+    let plan = fleet.update_plan(|plan| {
+        for index in plan.list_cells(CellPhase::Open).into_iter().skip(cell_count) {
+            let detail = format!(
+                "--cells {cell_count} closes cell {index} for good; repeat the command with --yes"
+            );
+            ensure!(may_retire, CodedError::new("usage", detail));
+            plan.cells[index].phase = CellPhase::Closing;
+        }
         fleet.add_cells(plan, cell_count)
     })?;
-    output.print_note(format_args!(
-        "New cells start once the federation's operator has run:\n  vireo directory admit-fleet {} --config DIRECTORY_CONFIG",
-        fleet.get_record_path().display()
-    ));
-    let has_counts =
-        |snapshot: &Snapshot| snapshot.list_cells().iter().all(|cell| cell.account_count.is_some());
-    wait_for_controller(fleet, output, |snapshot| snapshot.is_settled() && has_counts(snapshot))
-        .await
+    if plan.cells.iter().any(|cell| !cell.is_founded) {
+        output.print_note(format_args!(
+            "New cells start once the federation's operator has run:\n  vireo directory admit-fleet {} --config DIRECTORY_CONFIG",
+            fleet.get_record_path().display()
+        ));
+    }
+    let has_count =
+        |cell: &CellStatus| cell.account_count.is_some() || cell.state == CellCondition::Stopped;
+    wait_for_controller(fleet, output, |snapshot| {
+        snapshot.is_settled() && snapshot.list_cells().iter().all(has_count)
+    })
+    .await
 }
 
 /// For the whole fleet. Each hop is an entry in the change feed that every relay reads.

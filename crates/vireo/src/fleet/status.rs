@@ -1,12 +1,13 @@
 //! `vireo fleet status`, and the view of the fleet that the other commands start from.
 
+use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
 use serde::Serialize;
 use vireo_fleet::{Fleet, FleetConfig, Survey};
 use vireo_fleet_core::{
-    CONTROLLER_LEASE_DURATION, Layout, Machine, Observation, Plan, VOTER_COUNT,
+    CONTROLLER_LEASE_DURATION, CellPhase, Layout, Machine, Observation, Plan, VOTER_COUNT,
 };
 use vireo_protocol::{FleetId, MachineId, RelayId};
 
@@ -20,6 +21,25 @@ pub(super) struct Snapshot {
     pub plan: Plan,
     pub survey: Survey,
     observation: Observation,
+}
+
+/// The cells that serve, by index.
+pub(super) struct Leaders<'a>(BTreeMap<usize, Option<&'a Machine>>);
+
+impl<'a> Leaders<'a> {
+    pub fn list_cells(&self) -> Vec<usize> {
+        self.0.keys().copied().collect()
+    }
+
+    pub fn get_machine(&self, cell_index: usize) -> Result<&'a Machine, CodedError> {
+        let leader = self.0.get(&cell_index);
+        let leader = leader.ok_or_else(|| {
+            CodedError::new("not_found", format!("the fleet has no cell {cell_index}"))
+        })?;
+        leader.ok_or_else(|| {
+            CodedError::new("unavailable", format!("cell {cell_index} has no reachable leader"))
+        })
+    }
 }
 
 #[derive(Serialize)]
@@ -58,6 +78,7 @@ pub(super) struct CellStatus {
     pub index: usize,
     id: RelayId,
     pub state: CellCondition,
+    pub is_retiring: bool,
     leader: Option<String>,
     voters: Vec<String>,
     pub account_count: Option<u64>,
@@ -72,6 +93,8 @@ pub(super) enum CellCondition {
     Moving,
     /// It has fewer healthy voters than it should.
     Degraded,
+    /// It is empty, and `rebalance` has not finished its retirement.
+    Stopped,
     /// It has never had a leader.
     Starting,
     /// No reachable node knows a leader.
@@ -101,23 +124,26 @@ impl Snapshot {
             && self.get_layout().is_settled()
     }
 
-    /// Returns the machine that leads each cell, if its agent has answered.
-    pub fn list_leaders(&self) -> Vec<Option<&Machine>> {
-        let indices = self.get_layout().cells.into_iter().map(|cell| cell?.get_leader_index());
-        indices
-            .map(|index| {
-                index
-                    .filter(|&index| self.survey.0[index].is_ok())
-                    .map(|index| &self.plan.machines[index])
-            })
-            .collect()
+    /// Returns the index of each cell that serves, with its leader's machine if that has answered.
+    pub fn list_leaders(&self) -> Leaders<'_> {
+        let cells = self.get_layout().cells.into_iter().enumerate();
+        let leaders =
+            cells.filter(|(index, _)| self.plan.cells[*index].is_serving()).map(|(index, cell)| {
+                let leader = cell
+                    .and_then(|cell| cell.get_leader_index())
+                    .filter(|&index| self.survey.0[index].is_ok());
+                (index, leader.map(|index| &self.plan.machines[index]))
+            });
+        Leaders(leaders.collect())
     }
 
+    /// Returns the cells that are not retired.
     pub fn list_cells(&self) -> Vec<CellStatus> {
         let layout = self.get_layout();
         let describe_cell = |(index, cell): (usize, &vireo_fleet_core::Cell)| {
             let located = layout.cells[index].as_ref();
             let state = match located {
+                None if !cell.is_serving() => CellCondition::Stopped,
                 None if cell.is_founded => CellCondition::Unavailable,
                 None => CellCondition::Starting,
                 Some(cell) if cell.is_stable() => CellCondition::Healthy,
@@ -134,13 +160,15 @@ impl Snapshot {
                 index,
                 id: cell.id,
                 state,
+                is_retiring: cell.phase != CellPhase::Open,
                 leader: located.map(|cell| cell.group.leader.clone()),
                 voters: located.map(|cell| cell.group.list_voters()).unwrap_or_default(),
                 account_count: leader.and_then(|node| node.account_count),
                 pending_message_count: leader.and_then(|node| node.pending_message_count),
             }
         };
-        self.plan.cells.iter().enumerate().map(describe_cell).collect()
+        let cells = self.plan.cells.iter().enumerate();
+        cells.filter(|(_, cell)| cell.phase != CellPhase::Retired).map(describe_cell).collect()
     }
 
     fn list_machines(&self) -> Vec<MachineStatus<'_>> {
@@ -198,7 +226,7 @@ pub(super) async fn wait_for_controller(
             .count();
         let note = format!(
             "Waiting: {healthy_count} of {} cells are healthy and have no node in transit.",
-            snapshot.plan.cells.len()
+            snapshot.list_cells().len()
         );
         if note != last_note {
             output.print_note(&note);

@@ -10,7 +10,7 @@ use vireo_faults::{NetworkSpec, ProxyPlacement, ResourceLimits, Testbed, Testbed
 
 use super::faults::convert_fault;
 use crate::cli::NodeArguments;
-use crate::workload::{Network, SITE_COUNT, Workload, get_relay_value};
+use crate::workload::{Fault, FaultKind, Network, SITE_COUNT, Workload, get_relay_value};
 
 /// Each proxied connection takes two descriptors; this fits a limit of 20,000 with churn.
 const CONNECTIONS_PER_PROXY: usize = 5_000;
@@ -36,16 +36,30 @@ pub async fn start_testbed(
     );
     let mut cluster = ClusterSpec::new(binary, directory, workload.get_peer_count());
     cluster.peer_binary = arguments.peer_binary.clone();
-    cluster.fleet = workload.fleet.as_ref().map(|fleet| FleetSpec {
-        machine_count: fleet.machine_count,
-        spare_machine_count: fleet.spare_machine_count,
-        cell_count: fleet.cell_count,
-        config_overrides: fleet.config.clone(),
-    });
-    ensure!(
-        cluster.fleet.is_none() || arguments.hosts.is_empty(),
-        "[fleet] does not support --hosts"
-    );
+    if let Some(fleet) = workload.fleet.as_ref().filter(|_| local_host.is_none()) {
+        let is_beyond_reach = |fault: &Fault| {
+            !fault.manual
+                && matches!(fault.kind, FaultKind::MachineAddition | FaultKind::MachineLoss)
+        };
+        ensure!(
+            arguments.fleet_config.is_none() || !workload.faults.iter().any(is_beyond_reach),
+            "with --fleet-config, each machine_addition and machine_loss must be manual"
+        );
+        ensure!(
+            arguments.fleet_config.is_some() || arguments.hosts.is_empty(),
+            "with --hosts, [fleet] needs --fleet-config"
+        );
+        cluster.fleet = Some(FleetSpec {
+            machine_count: fleet.machine_count,
+            spare_machine_count: fleet.spare_machine_count,
+            cell_count: fleet.cell_count,
+            config_overrides: fleet.config.clone(),
+            external: arguments
+                .fleet_config
+                .clone()
+                .map(|path| (path, arguments.fleet_agents.clone())),
+        });
+    }
     cluster.delivery_window = Duration::from_secs_f64(workload.relays.delivery_window_s);
     cluster.directory_voter_count = workload.directory.voter_count;
     cluster.directory_read_replica_count = workload.directory.read_replica_count;
@@ -155,7 +169,7 @@ fn assign_hosts(
         directory_hosts.iter().map(|host| find_host(host)).collect::<Result<_>>()?;
     let replica_counts = Vec::from_iter(cluster.relays.iter().map(|relay| relay.replica_count));
     for (relay, host_index) in cluster.relays.iter_mut().zip(balance_relays(
-        &workload.get_relay_shares(),
+        &workload.get_relay_shares()[..workload.get_peer_count()],
         |relay| replica_counts[relay],
         arguments.hosts.len(),
     )) {

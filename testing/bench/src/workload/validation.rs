@@ -234,8 +234,12 @@ fn validate_fault(workload: &Workload, fault: &Fault) -> Result<()> {
         "node_index is not allowed for a leader target"
     );
     ensure!(
-        !fault.manual || fault.kind == FaultKind::Decommission,
-        "manual is allowed only for kind \"decommission\""
+        !fault.manual
+            || matches!(
+                fault.kind,
+                FaultKind::Decommission | FaultKind::MachineAddition | FaultKind::MachineLoss
+            ),
+        "manual is allowed only for kind \"decommission\", and for the addition and the loss of a machine"
     );
     // The audit skips the accounts of every relay that a decommission affects.
     ensure!(

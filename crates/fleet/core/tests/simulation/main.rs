@@ -86,11 +86,7 @@ impl Simulation {
     }
 
     fn add_cell(&mut self) {
-        self.plan.cells.push(Cell {
-            id: RelayId([0; 32]),
-            founders: Vec::new(),
-            is_founded: false,
-        });
+        self.plan.cells.push(Cell::new(RelayId([0; 32])));
     }
 
     fn add_machine(&mut self) {
@@ -330,4 +326,21 @@ fn binary_that_does_not_start_stops_the_upgrade_at_the_first_machine() {
     simulation.world.hosts.iter_mut().for_each(|host| host.binary_version = 2);
     assert!(simulation.run_until_settled());
     simulation.check_settled_fleet();
+}
+
+#[test]
+fn nodes_of_a_stopped_cell_are_kept_until_it_is_retired() {
+    let mut simulation = Simulation::new(1, None);
+    simulation.add_cell();
+    assert!(simulation.run_until_settled());
+    let cell = simulation.plan.cells.len() - 1;
+    // Without its group, none of the cell's nodes reports a leader.
+    simulation.world.groups.get_mut(&cell).unwrap().voters.clear();
+    for (phase, expected_count) in [(CellPhase::Stopped, VOTER_COUNT), (CellPhase::Retired, 0)] {
+        simulation.plan.cells[cell].phase = phase;
+        simulation.world.hosts.iter_mut().for_each(|host| host.binary_version += 1);
+        assert!(simulation.run_until_settled());
+        let hosts = simulation.world.hosts.iter().filter(|host| host.nodes.contains_key(&cell));
+        assert_eq!(hosts.count(), expected_count);
+    }
 }

@@ -12,7 +12,7 @@ use tokio::net::{TcpListener, TcpSocket, TcpStream};
 use tokio::sync::Semaphore;
 use tokio::time::timeout;
 use tokio_util::task::AbortOnDropHandle;
-use vireo_fleet_core::{NodePort, NodeReport, VOTER_COUNT};
+use vireo_fleet_core::{CellPhase, NodePort, NodeReport, VOTER_COUNT};
 use vireo_transport::{
     Balancers, bind_tcp_listener, format_proxy_header, read_proxy_header, select_interface,
 };
@@ -48,7 +48,7 @@ impl Entry {
     /// Also listens on the configured port, unless it does already.
     pub fn update_targets(
         self: &Arc<Self>,
-        Assignment { machine, settings, .. }: &Assignment,
+        Assignment { machine, cells, settings, .. }: &Assignment,
         nodes: &[NodeReport],
     ) {
         let interface = select_interface(&machine.host);
@@ -62,6 +62,7 @@ impl Entry {
             let group =
                 node.group.as_ref().filter(|group| group.list_voters().len() >= VOTER_COUNT)?;
             let cell_index = node.cell_index;
+            cells.get(cell_index).filter(|cell| cell.phase == CellPhase::Open)?;
             if let Some((account_count, address)) = node.account_count.zip(local_address) {
                 let address =
                     SocketAddr::from((address, machine.get_node_port(cell_index, NodePort::Api)));

@@ -18,7 +18,9 @@ use futures_util::future::join_all;
 use parking_lot::{Mutex, RwLock};
 use serde::{Deserialize, Serialize};
 use vireo_config::{read_key_file, replace_private_file, write_key_file};
-use vireo_fleet_core::{Action, ControllerLease, Machine, NodeReport, Plan, Revision, Ticket};
+use vireo_fleet_core::{
+    Action, Cell, ControllerLease, Machine, NodeReport, Plan, Revision, Ticket,
+};
 use vireo_protocol::{FleetId, MachineId, SecretKey};
 use vireo_transport::{Identity, Listener};
 
@@ -92,6 +94,7 @@ struct Agent {
 struct Assignment {
     revision: Option<Revision>,
     machine: Machine,
+    cells: Vec<Cell>,
     settings: MachineSettings,
 }
 
@@ -175,8 +178,12 @@ impl Agent {
             .iter()
             .find(|machine| machine.id == self.id)
             .context("the plan does not list the machine")?;
-        let assignment =
-            Assignment { revision: plan.get_revision(), machine: machine.clone(), settings };
+        let assignment = Assignment {
+            revision: plan.get_revision(),
+            machine: machine.clone(),
+            cells: plan.cells.clone(),
+            settings,
+        };
         assignment.write(&self.options.data_directory, plan)?;
         *current = Some(Arc::new(assignment));
         Ok(())

@@ -116,10 +116,15 @@ impl Node {
         Ok(AdminClient::new(&self.directory.join(DATA_DIRECTORY_NAME))?)
     }
 
-    /// Starts the process unless it runs, or has just been started.
+    /// Starts the process unless it runs, or has just been started. Stops that of a cell that no longer serves.
     pub fn keep_running(&self, assignment: &Assignment, launcher: &Launcher) {
         let mut state = self.state.lock();
         if state.is_stopping || !self.directory.exists() {
+            return;
+        }
+        if assignment.cells.get(self.cell_index).is_some_and(|cell| !cell.is_serving()) {
+            state.start_error =
+                state.process.send_signal(Signal::TERM).err().map(|error| format!("{error:#}"));
             return;
         }
         // A log that cannot be rotated must not stop the node.

@@ -65,22 +65,32 @@ impl Agent {
                     None => client.get(&path, &()).await?,
                 }
             }
+            Request::Decommission { cell_index } => {
+                let arguments = ["--yes", "--json"].map(String::from).to_vec();
+                to_value(
+                    self.run_node_command(&["relay", "decommission"], cell_index, arguments)
+                        .await?,
+                )?
+            }
             Request::RunAdminCommand { cell_index, arguments } => {
-                let mut command = tokio::process::Command::new(&self.options.launcher.binary);
-                command
-                    .args(["admin", "--config"])
-                    .arg(self.get_node(cell_index)?.get_config_path());
-                let output = command
-                    .args(arguments)
-                    .stdin(Stdio::null())
-                    .kill_on_drop(true)
-                    .output()
-                    .await?;
-                let [stdout, stderr] = [output.stdout, output.stderr]
-                    .map(|bytes| String::from_utf8_lossy(&bytes).into());
-                to_value(CommandOutput { is_success: output.status.success(), stdout, stderr })?
+                to_value(self.run_node_command(&["admin"], cell_index, arguments).await?)?
             }
         })
+    }
+
+    async fn run_node_command(
+        &self,
+        name: &[&str],
+        cell_index: usize,
+        arguments: Vec<String>,
+    ) -> Result<CommandOutput> {
+        let mut command = tokio::process::Command::new(&self.options.launcher.binary);
+        command.args(name).arg("--config").arg(self.get_node(cell_index)?.get_config_path());
+        let output =
+            command.args(arguments).stdin(Stdio::null()).kill_on_drop(true).output().await?;
+        let [stdout, stderr] =
+            [output.stdout, output.stderr].map(|bytes| String::from_utf8_lossy(&bytes).into());
+        Ok(CommandOutput { is_success: output.status.success(), stdout, stderr })
     }
 }
 

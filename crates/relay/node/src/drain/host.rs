@@ -47,7 +47,11 @@ impl DrainHost for LeaderDrainHost<'_> {
     }
 
     fn list_successors(&self) -> Vec<RelayId> {
-        self.0.relay.settings.get_config().drain.successors.clone()
+        let cells =
+            self.0.relay.fleet.get_record().into_iter().flat_map(|record| record.record.cells);
+        let mut successors = self.0.relay.settings.get_config().drain.successors.clone();
+        successors.extend(cells.filter(|&cell| cell != self.0.relay.id));
+        successors
     }
 
     fn query_tier(&self, destination: RelayId) -> BoxFuture<'static, Tier> {
