@@ -27,3 +27,6 @@ two listings, the fleet id, and the four older conditions, again without a closi
 the register's transition is that of a drain's hop, and a replicated cell has no takeover.
 
 **What users give up.** The signature of "any relay" was made for a closing home. Two colluding operators can now form a fleet and use it. They could already do so by closing one relay, but only once.
+
+**A first version of `rebalance` failed under load.** With ten tests at once on a starved machine, 9 of 20 runs failed. It chose each leader once, and stopped at the next election. It also took an offer that had timed out for
+a policy that allows no hop, and said so. Repeating a request only after a new Raft term still failed 4 of 30 runs, presumably because a leader that loses its quorum can regain it in the same term. It now repeats each `unavailable` for 60 s, and offers an account that stayed again for 40 s.

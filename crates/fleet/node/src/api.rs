@@ -34,7 +34,7 @@ pub(crate) enum Request {
         action: Action,
         key_seed: Option<[u8; 32]>,
     },
-    /// Calls a node's admin API, with `POST` if there is a body. Answered with its JSON.
+    /// Calls a node's admin API, with `POST` if there is a body. Answered with its result or its error.
     CallNode { cell_index: usize, path: String, body: Option<serde_json::Value> },
     /// Runs `vireo relay decommission` for a stopped node. Answered with a [`CommandOutput`].
     Decommission { cell_index: usize },

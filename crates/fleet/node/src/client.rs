@@ -7,7 +7,7 @@ use futures_util::future::join_all;
 use serde::de::DeserializeOwned;
 use tokio::time::timeout;
 use vireo_fleet_core::{Machine, MachineState, Observation, Plan};
-use vireo_protocol::SecretKey;
+use vireo_protocol::{ApiError, SecretKey};
 use vireo_transport::{DialError, DialPolicy, Dialer, Identity};
 
 use crate::FleetError;
@@ -73,14 +73,14 @@ impl AgentClient {
         Survey(join_all(calls).await)
     }
 
-    /// Calls the admin API of a node, with `POST` if there is a `body`.
+    /// Calls the admin API of a node, with `POST` if there is a `body`. The inner error is the node's.
     pub async fn call_node<T: DeserializeOwned>(
         &self,
         machine: &Machine,
         cell_index: usize,
         path: &str,
         body: Option<serde_json::Value>,
-    ) -> Result<T> {
+    ) -> Result<Result<T, ApiError>> {
         let request = Request::CallNode { cell_index, path: path.to_owned(), body };
         self.send_request(machine, request, CALL_TIMEOUT).await
     }

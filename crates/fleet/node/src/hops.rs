@@ -3,53 +3,60 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use anyhow::{Result, ensure};
+use anyhow::Result;
 use tokio::time::{Instant, sleep_until};
 use vireo_core::AccountSummary;
-use vireo_fleet_core::{Machine, Plan, Transfer};
+use vireo_fleet_core::{Plan, Transfer};
 use vireo_protocol::AccountId;
 use vireo_relay::fleet::{HopRequest, MAX_HOP_BATCH_SIZE, is_account_movable};
 
-use crate::AgentClient;
+use crate::Leaders;
 
-/// Executes `transfers`, which have one source, on the machine of its `leader`. Passes the size of
-/// each finished batch to `record_progress`, and ends early if no further account may move.
+/// Executes `transfers`, which have one source, and passes the size of each finished batch to
+/// `record_progress`. Returns the indices of the destinations that have kept refusing accounts.
 pub async fn move_accounts(
-    agents: &AgentClient,
+    leaders: &Leaders<'_>,
     plan: &Plan,
-    leader: &Machine,
     transfers: &[Transfer],
     accounts_per_second: f64,
     record_progress: impl Fn(u64),
-) -> Result<()> {
-    let mut scan = AccountScan::default();
+) -> Result<Vec<usize>> {
+    let (mut scan, mut refusing_cells) = (AccountScan::default(), Vec::new());
     for &Transfer { source_index, destination_index, account_count } in transfers {
-        let mut remaining_count = account_count;
+        let (mut remaining_count, mut progress_time) = (account_count as usize, Instant::now());
         while remaining_count > 0 {
             let start_time = Instant::now();
-            let batch_size = MAX_HOP_BATCH_SIZE.min(remaining_count as usize);
-            let accounts = scan.take_accounts(agents, leader, source_index, batch_size).await?;
+            let accounts = scan
+                .take_accounts(leaders, source_index, MAX_HOP_BATCH_SIZE.min(remaining_count))
+                .await?;
             let offered_count = accounts.len();
             if offered_count == 0 {
-                return Ok(());
+                return Ok(refusing_cells);
             }
-            let request = HopRequest { destination: plan.cells[destination_index].id, accounts };
-            let body = Some(serde_json::to_value(request)?);
-            let moved_count: u64 =
-                agents.call_node(leader, source_index, "/fleet/hops", body).await?;
-            ensure!(
-                moved_count > 0 || offered_count < MIN_CONCLUSIVE_BATCH_SIZE,
-                "cell {destination_index} took none of {offered_count} accounts from cell {source_index}; run `vireo fleet doctor`"
-            );
-            record_progress(moved_count);
+            let body = serde_json::to_value(HopRequest {
+                destination: plan.cells[destination_index].id,
+                accounts,
+            })?;
+            let unmoved: Vec<AccountId> =
+                leaders.call_leader(source_index, "/fleet/hops", Some(body)).await?;
+            let moved_count = offered_count.saturating_sub(unmoved.len());
+            // They come last, so that they delay no other account.
+            scan.accounts.extend(unmoved);
+            record_progress(moved_count as u64);
             remaining_count -= moved_count;
+            if moved_count > 0 {
+                progress_time = Instant::now();
+            } else if start_time > progress_time + REFUSAL_TIMEOUT {
+                refusing_cells.push(destination_index);
+                break;
+            }
             sleep_until(
                 start_time + Duration::from_secs_f64(offered_count as f64 / accounts_per_second),
             )
             .await;
         }
     }
-    Ok(())
+    Ok(refusing_cells)
 }
 
 /// One pass over the movable accounts of a cell.
@@ -63,15 +70,15 @@ struct AccountScan {
 impl AccountScan {
     async fn take_accounts(
         &mut self,
-        agents: &AgentClient,
-        leader: &Machine,
+        leaders: &Leaders<'_>,
         cell_index: usize,
         count: usize,
     ) -> Result<Vec<AccountId>> {
-        while self.accounts.len() < count && !self.has_ended {
+        // Unmoved accounts alone must not fill the batches.
+        while self.accounts.len() < MIN_QUEUE_LENGTH && !self.has_ended {
             let query = self.cursor.map(|cursor| format!("?after={cursor}")).unwrap_or_default();
             let page: Vec<AccountSummary> =
-                agents.call_node(leader, cell_index, &format!("/accounts{query}"), None).await?;
+                leaders.call_leader(cell_index, &format!("/accounts{query}"), None).await?;
             (self.cursor, self.has_ended) =
                 (page.last().map(|summary| summary.account), page.is_empty());
             self.accounts
@@ -81,5 +88,6 @@ impl AccountScan {
     }
 }
 
-/// A few accounts can all stay for reasons of their own, such as a recent aborted move.
-const MIN_CONCLUSIVE_BATCH_SIZE: usize = 8;
+const MIN_QUEUE_LENGTH: usize = 8 * MAX_HOP_BATCH_SIZE;
+/// Exceeds the 30 s for which an account refuses to move after an aborted attempt.
+const REFUSAL_TIMEOUT: Duration = Duration::from_secs(40);

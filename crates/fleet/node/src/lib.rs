@@ -10,6 +10,7 @@ mod config;
 mod controller;
 mod files;
 mod hops;
+mod leaders;
 mod node_config;
 
 pub use api::{CommandOutput, MachineReport};
@@ -18,6 +19,7 @@ pub use config::FleetConfig;
 pub use controller::run_controller;
 pub use files::{Fleet, NewFleet};
 pub use hops::move_accounts;
+pub use leaders::Leaders;
 
 /// An error that scripts can tell from others.
 #[derive(Debug, thiserror::Error)]

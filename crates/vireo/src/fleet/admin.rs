@@ -4,10 +4,10 @@ use anyhow::{Result, ensure};
 use futures_util::future::join_all;
 use serde_json::{Value, json};
 use vireo_core::{AccountState, AccountSummary};
-use vireo_fleet::{CommandOutput, Fleet};
+use vireo_fleet::{CommandOutput, Fleet, Leaders};
 use vireo_protocol::AccountId;
 
-use super::status::{Leaders, Snapshot};
+use super::status::Snapshot;
 use crate::error::CodedError;
 use crate::output::Output;
 
@@ -46,25 +46,26 @@ pub(super) async fn run_command(
     );
     let cell_index = cell_index.or(matches!(command, "invite" | "invites").then_some(0));
     let snapshot = Snapshot::take(fleet).await?;
-    let leaders = snapshot.list_leaders();
+    let leaders = Leaders::new(&fleet.agents, &snapshot.plan);
     let account = arguments.iter().find_map(|argument| argument.parse().ok());
     let indices = match (cell_index, account) {
-        (Some(index), _) => leaders.get_machine(index).map(|_| vec![index])?,
+        (Some(index), _) => {
+            let detail = format!("--cell is {index}, expected one of {:?}", leaders.list_cells());
+            ensure!(leaders.list_cells().contains(&index), CodedError::new("not_found", detail));
+            vec![index]
+        }
         (None, Some(account)) if HOME_COMMANDS.contains(&command) => {
-            find_homes(fleet, &leaders, account).await?
+            find_homes(&leaders, account).await?
         }
         (None, _) => leaders.list_cells(),
     };
     if output.is_json() {
         arguments.insert(0, "--json".into());
     }
-    let run_on_cell = async |index: usize| {
-        let leader = leaders.get_machine(index)?;
-        fleet.agents.run_admin_command(leader, index, arguments.clone()).await
-    };
+    let run_on_cell = |index| leaders.run_admin_command(index, &arguments);
     let mut failed_cells = Vec::new();
     for (index, result) in
-        indices.iter().copied().zip(join_all(indices.iter().copied().map(&run_on_cell)).await)
+        indices.iter().copied().zip(join_all(indices.iter().copied().map(run_on_cell)).await)
     {
         failed_cells
             .extend((!result.as_ref().is_ok_and(|result| result.is_success)).then_some(index));
@@ -80,18 +81,10 @@ pub(super) async fn run_command(
 }
 
 /// Returns the cells that host `account`, which are two during its hop.
-async fn find_homes(
-    fleet: &Fleet,
-    leaders: &Leaders<'_>,
-    account: AccountId,
-) -> Result<Vec<usize>> {
+async fn find_homes(leaders: &Leaders<'_>, account: AccountId) -> Result<Vec<usize>> {
     let path = format!("/accounts/{account}");
     let find_account = async |index| {
-        let summary: AccountSummary = fleet
-            .agents
-            .call_node(leaders.get_machine(index).ok()?, index, &path, None)
-            .await
-            .ok()?;
+        let summary: AccountSummary = leaders.call_leader(index, &path, None).await.ok()?;
         (summary.state != AccountState::Departed).then_some(index)
     };
     let homes = Vec::from_iter(

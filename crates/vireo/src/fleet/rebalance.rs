@@ -1,18 +1,18 @@
 //! `vireo fleet rebalance`: adds or closes cells, and moves accounts until all cells have about as many.
 
-use std::collections::HashSet;
+use std::collections::{BTreeSet, HashSet};
 use std::num::NonZeroUsize;
 
 use anyhow::{Context, Result, ensure};
 use futures_util::future::join_all;
 use indicatif::ProgressBar;
 use serde_json::{Value, json};
-use vireo_fleet::{Fleet, move_accounts};
+use vireo_fleet::{Fleet, Leaders, move_accounts};
 use vireo_fleet_core::{CellPhase, plan_transfers};
 use vireo_relay::moderation::{Decision, DecisionRequest};
 
 use super::retirement::retire_cell;
-use super::status::{CellCondition, CellStatus, Leaders, Snapshot, wait_for_controller};
+use super::status::{CellCondition, Snapshot, wait_for_controller};
 use crate::error::CodedError;
 use crate::output::Output;
 
@@ -35,12 +35,10 @@ pub(super) async fn run_command(fleet: &Fleet, options: Options, output: Output)
     if let Some(cell_count) = options.cell_count {
         snapshot = set_cell_count(fleet, cell_count.get(), options.yes, output).await?;
     }
-    let (cells, leaders) = (snapshot.list_cells(), snapshot.list_leaders());
+    let (cells, leaders) = (snapshot.list_cells(), Leaders::new(&fleet.agents, &snapshot.plan));
     let (mut open, mut closing) = (Vec::new(), Vec::new());
     for cell in cells.iter().filter(|cell| cell.state != CellCondition::Stopped) {
-        let detail = format!("cell {} has no reachable leader; no account was moved", cell.index);
-        let account_count =
-            cell.account_count.ok_or_else(|| CodedError::new("unavailable", detail))?;
+        let account_count = leaders.count_accounts(cell.index).await?;
         if cell.is_retiring { &mut closing } else { &mut open }.push((cell.index, account_count));
     }
     let transfers = plan_transfers(&open, &closing);
@@ -49,28 +47,30 @@ pub(super) async fn run_command(fleet: &Fleet, options: Options, output: Output)
         let value = json!({ "planned_count": planned_count, "transfers": transfers });
         return output.print_result(&value, format_args!("{planned_count} accounts would move."));
     }
-    copy_restrictions(fleet, &leaders).await?;
+    copy_restrictions(&leaders).await?;
     let progress =
         if output.is_json() { ProgressBar::hidden() } else { ProgressBar::new(planned_count) };
     let sources = Vec::from_iter(
         transfers.chunk_by(|first, second| first.source_index == second.source_index),
     );
     let rate = ACCOUNTS_PER_SECOND / sources.len() as f64;
-    let runs = sources.iter().map(async |transfers| {
-        let leader = leaders.get_machine(transfers[0].source_index)?;
-        move_accounts(&fleet.agents, &snapshot.plan, leader, transfers, rate, |count| {
-            progress.inc(count)
-        })
-        .await
+    let runs = sources.iter().map(|transfers| {
+        move_accounts(&leaders, &snapshot.plan, transfers, rate, |count| progress.inc(count))
     });
-    let result = join_all(runs).await.into_iter().collect::<Result<()>>();
+    let result = join_all(runs).await.into_iter().collect::<Result<Vec<_>>>();
     let moved_count = progress.position();
     progress.finish_and_clear();
-    result.with_context(|| {
+    let refusing_cells = result.with_context(|| {
         format!(
             "{moved_count} of {planned_count} accounts have moved; repeat the command to continue"
         )
     })?;
+    let refusing_cells = BTreeSet::from_iter(refusing_cells.concat());
+    let detail = format!(
+        "{moved_count} of {planned_count} accounts have moved. The cells {refusing_cells:?} refuse the others, as they do \
+         blocked accounts; see `vireo fleet doctor`"
+    );
+    ensure!(refusing_cells.is_empty() || !closing.is_empty(), CodedError::new("refused", detail));
     let mut text = format!("Moved {moved_count} accounts.");
     let retired_cells =
         Vec::from_iter(cells.iter().filter(|cell| cell.is_retiring).map(|cell| cell.index));
@@ -89,11 +89,9 @@ pub(super) async fn run_command(fleet: &Fleet, options: Options, output: Output)
 }
 
 /// Gives each cell the suspensions, blocks and limits of the first one, so that no hop ends them.
-async fn copy_restrictions(fleet: &Fleet, leaders: &Leaders<'_>) -> Result<()> {
-    let call_cell = async |index: usize, body| {
-        let leader = leaders.get_machine(index)?;
-        fleet.agents.call_node::<Value>(leader, index, "/restrictions", body).await
-    };
+async fn copy_restrictions(leaders: &Leaders<'_>) -> Result<()> {
+    let call_cell =
+        async |index, body| leaders.call_leader::<Value>(index, "/restrictions", body).await;
     let list_decisions = async |index| {
         anyhow::Ok(serde_json::from_value::<Vec<Decision>>(call_cell(index, None).await?)?)
     };
@@ -136,12 +134,7 @@ async fn set_cell_count(
             fleet.get_record_path().display()
         ));
     }
-    let has_count =
-        |cell: &CellStatus| cell.account_count.is_some() || cell.state == CellCondition::Stopped;
-    wait_for_controller(fleet, output, |snapshot| {
-        snapshot.is_settled() && snapshot.list_cells().iter().all(has_count)
-    })
-    .await
+    wait_for_controller(fleet, output, Snapshot::is_settled).await
 }
 
 /// For the whole fleet. Each hop is an entry in the change feed that every relay reads.

@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Result, bail, ensure};
 use serde_json::{Value, json};
-use vireo_fleet::Fleet;
+use vireo_fleet::{Fleet, Leaders};
 use vireo_fleet_core::CellPhase;
 use vireo_relay::drain::{DrainProgress, DrainState};
 
@@ -42,11 +42,11 @@ pub(super) async fn retire_cell(fleet: &Fleet, cell_index: usize, output: Output
 
 /// Closes the cell at the directory, and moves the accounts that allow only particular relays.
 async fn drain_cell(fleet: &Fleet, cell_index: usize) -> Result<()> {
+    let plan = fleet.read_plan()?;
+    let leaders = Leaders::new(&fleet.agents, &plan);
     loop {
-        let snapshot = Snapshot::take(fleet).await?;
-        let leader = snapshot.list_leaders().get_machine(cell_index)?;
         let progress: DrainProgress =
-            fleet.agents.call_node(leader, cell_index, "/drain", Some(json!({}))).await?;
+            leaders.call_leader(cell_index, "/drain", Some(json!({}))).await?;
         let detail = format!(
             "cell {cell_index} keeps serving {} accounts that cannot be moved; `vireo fleet admin --cell {cell_index} \
              drain --list` shows them. Repeat the command once their users have moved them",

@@ -1,13 +1,12 @@
 //! `vireo fleet status`, and the view of the fleet that the other commands start from.
 
-use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
 use serde::Serialize;
 use vireo_fleet::{Fleet, FleetConfig, Survey};
 use vireo_fleet_core::{
-    CONTROLLER_LEASE_DURATION, CellPhase, Layout, Machine, Observation, Plan, VOTER_COUNT,
+    CONTROLLER_LEASE_DURATION, CellPhase, Layout, Observation, Plan, VOTER_COUNT,
 };
 use vireo_protocol::{FleetId, MachineId, RelayId};
 
@@ -21,25 +20,6 @@ pub(super) struct Snapshot {
     pub plan: Plan,
     pub survey: Survey,
     observation: Observation,
-}
-
-/// The cells that serve, by index.
-pub(super) struct Leaders<'a>(BTreeMap<usize, Option<&'a Machine>>);
-
-impl<'a> Leaders<'a> {
-    pub fn list_cells(&self) -> Vec<usize> {
-        self.0.keys().copied().collect()
-    }
-
-    pub fn get_machine(&self, cell_index: usize) -> Result<&'a Machine, CodedError> {
-        let leader = self.0.get(&cell_index);
-        let leader = leader.ok_or_else(|| {
-            CodedError::new("not_found", format!("the fleet has no cell {cell_index}"))
-        })?;
-        leader.ok_or_else(|| {
-            CodedError::new("unavailable", format!("cell {cell_index} has no reachable leader"))
-        })
-    }
 }
 
 #[derive(Serialize)]
@@ -122,19 +102,6 @@ impl Snapshot {
     pub fn is_settled(&self) -> bool {
         self.survey.list_reports().all(|(_, report)| report.revision == self.plan.get_revision())
             && self.get_layout().is_settled()
-    }
-
-    /// Returns the index of each cell that serves, with its leader's machine if that has answered.
-    pub fn list_leaders(&self) -> Leaders<'_> {
-        let cells = self.get_layout().cells.into_iter().enumerate();
-        let leaders =
-            cells.filter(|(index, _)| self.plan.cells[*index].is_serving()).map(|(index, cell)| {
-                let leader = cell
-                    .and_then(|cell| cell.get_leader_index())
-                    .filter(|&index| self.survey.0[index].is_ok());
-                (index, leader.map(|index| &self.plan.machines[index]))
-            });
-        Leaders(leaders.collect())
     }
 
     /// Returns the cells that are not retired.

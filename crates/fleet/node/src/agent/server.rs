@@ -9,6 +9,7 @@ use anyhow::{Result, ensure};
 use serde_json::{Value, to_value};
 use tokio::sync::Semaphore;
 use tokio::time::timeout;
+use vireo_relay::admin::ClientError;
 use vireo_transport::{Accepted, Listener};
 
 use super::Agent;
@@ -60,9 +61,13 @@ impl Agent {
             Request::CallNode { cell_index, path, body } => {
                 ensure!(path.starts_with('/'), "the path {path:?} does not start with a slash");
                 let client = self.get_node(cell_index)?.create_client()?;
-                match body {
-                    Some(body) => client.post(&path, &body).await?,
-                    None => client.get(&path, &()).await?,
+                let result: Result<Value, _> = match body {
+                    Some(body) => client.post(&path, &body).await,
+                    None => client.get(&path, &()).await,
+                };
+                match result {
+                    Err(ClientError::Refused(error)) => to_value(Err::<(), _>(error))?,
+                    result => to_value(Ok::<_, ()>(result?))?,
                 }
             }
             Request::Decommission { cell_index } => {

@@ -21,7 +21,7 @@ use crate::{Leader, Relay};
 /// Maximum number of accounts in a [`HopRequest`].
 pub const MAX_HOP_BATCH_SIZE: usize = 128;
 
-/// Answered with the number of its accounts that have left.
+/// Answered with those of its accounts that have not left.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct HopRequest {
     /// Another cell.
@@ -44,7 +44,7 @@ pub(crate) fn build_routes(relay: Arc<Relay>) -> Router {
 async fn move_accounts(
     State(relay): State<Arc<Relay>>,
     JsonBody(HopRequest { destination, accounts }): JsonBody<HopRequest>,
-) -> Result<Json<u64>, Problem> {
+) -> Result<Json<Vec<AccountId>>, Problem> {
     ApiError::check_limit("account count", accounts.len(), MAX_HOP_BATCH_SIZE)?;
     let record = relay.fleet.get_record();
     let Some(record) =
@@ -56,11 +56,15 @@ async fn move_accounts(
     let leader = relay.get_serving_leader()?;
     // An account is fenced until the directory decides its hop, so none starts while that cannot commit.
     relay.directory.execute_request(JoinFleet(record)).await.map_err(ApiError::from)?;
-    let hops = stream::iter(accounts).map(|account| leader.move_account(account, destination));
-    let moved_count = hops
-        .buffer_unordered(MAX_CONCURRENT_HOPS)
-        .try_fold(0, |count, has_left| std::future::ready(Ok(count + u64::from(has_left))));
-    Ok(Json(moved_count.await?))
+    let leader = &leader;
+    let hops = stream::iter(accounts).map(|account| async move {
+        leader
+            .move_account(account, destination)
+            .await
+            .map(|has_left| (!has_left).then_some(account))
+    });
+    let results: Vec<_> = hops.buffer_unordered(MAX_CONCURRENT_HOPS).try_collect().await?;
+    Ok(Json(results.into_iter().flatten().collect()))
 }
 
 impl Leader {
