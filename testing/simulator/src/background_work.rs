@@ -238,6 +238,22 @@ fn lookup_that_always_outlasts_its_timeout_still_routes_the_message() {
 }
 
 #[test]
+fn flow_continues_when_its_link_returns_although_its_lookup_is_unanswered() {
+    let mut relay = ScriptedRelay::new(WEEK, 1, 1);
+    let route = relay.get_remote_route(create_remote_account(0));
+    let (lookup_id, account, result) = (0, route.account, LookupResult::Found(route));
+    relay.run_until_idle([Input::LookedUp { lookup_id, account, result }]);
+    relay.is_directory_answering = false;
+    relay.set_link_states(LinkState::Unreachable);
+    relay.submit_message(0, 0, Duration::ZERO);
+    relay.run_steps(1, SECOND);
+    assert_eq!((relay.work.lookup_count, relay.work.count_rule(Rule::Transmitted)), (1, 0));
+    relay.set_link_states(LinkState::Up);
+    relay.run_steps(1, SECOND);
+    assert_eq!(relay.work.count_rule(Rule::Transmitted), 1);
+}
+
+#[test]
 fn untrusted_clock_does_not_delay_a_retirement() {
     let mut relay = ScriptedRelay::new(DAY, 1, 1);
     (relay.node.runtime.now, relay.node.runtime.is_clock_trusted) = (START_TIME + WEEK, false);
@@ -271,6 +287,7 @@ struct ScriptedRelay {
     node: Node,
     peer_count: usize,
     are_peers_answering: bool,
+    is_directory_answering: bool,
     work: Work,
 }
 
@@ -291,8 +308,13 @@ impl Work {
 impl ScriptedRelay {
     fn new(delivery_window: Duration, account_count: usize, peer_count: usize) -> Self {
         let node = Node::new(Config::new(create_relay_id(0), delivery_window), 1, None);
-        let mut relay =
-            Self { node, peer_count, are_peers_answering: false, work: Work::default() };
+        let mut relay = Self {
+            node,
+            peer_count,
+            are_peers_answering: false,
+            is_directory_answering: true,
+            work: Work::default(),
+        };
         for account in (0..account_count).map(create_account_id) {
             let placement = create_initial_placement(Route::new(account, create_relay_id(0)));
             relay.run_until_idle([Input::Place {
@@ -376,7 +398,11 @@ impl ScriptedRelay {
             Output::LookUp { lookup_id, account } => {
                 self.work.lookup_count += 1;
                 let result = LookupResult::Found(self.get_remote_route(account));
-                Some(Input::LookedUp { lookup_id, account, result })
+                self.is_directory_answering.then_some(Input::LookedUp {
+                    lookup_id,
+                    account,
+                    result,
+                })
             }
             Output::Send { peer, message } => {
                 self.work.retire_count +=

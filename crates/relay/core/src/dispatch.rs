@@ -220,6 +220,9 @@ impl StateMachines {
                 });
                 transaction.is_directory_unreachable = true;
             }
+            if !self.lookups.is_empty() {
+                self.scheduler.resume_reconnected_flows(transaction);
+            }
             self.scheduler.time_out_flows(transaction);
             self.index_scans.remove_abandoned(uptime);
             self.transfers.remove_timed_out(uptime, transaction.host);

@@ -25,6 +25,18 @@ impl Leader {
         );
     }
 
+    /// Spares each partition the timeout of its first lookup if this process has continued an earlier
+    /// lease, and no directory node has answered it.
+    pub(crate) fn report_directory_outage(&self) {
+        if self.relay.lease.has_held_lease() && self.relay.directory.get_last_status().is_none() {
+            let (lookup_id, account) = (REFRESH_LOOKUP_ID, AccountId([0; 32]));
+            for queue in &self.input_queues {
+                let input = Input::LookedUp { lookup_id, account, result: LookupResult::Failed };
+                queue.push_input(input, Completion::None);
+            }
+        }
+    }
+
     pub(crate) async fn send_operations(self: Arc<Self>, receiver: Receiver<RegisterOperation>) {
         process_batches(receiver, MAX_OPERATION_COUNT, |operations| self.apply_batch(operations))
             .await;

@@ -69,6 +69,7 @@ impl Leader {
         });
         leader.load_paused_peers();
         leader.send_claims();
+        leader.report_directory_outage();
         let mut tasks = JoinSet::new();
         for index in 0..leader.input_queues.len() {
             // The congestion limit of the writer bounds this channel.

@@ -1,5 +1,7 @@
 //! The destination of a flow: lookups, redirects and recovered recipients.
 
+use std::collections::BTreeMap;
+
 use vireo_protocol::{ExpiryReason, MessageKey, MessageStatus, Route};
 
 use super::outbox::Outbox;
@@ -87,6 +89,23 @@ impl Scheduler {
             class: loaded.class,
         };
         outbox.account.transaction.start_lookup(outbox.id.flow.recipient, purpose);
+    }
+
+    /// Ends the wait of each flow that needed its lookup only while its link was down. During a
+    /// directory outage, that lookup lasts until its timeout.
+    pub fn resume_reconnected_flows(&mut self, transaction: &mut Transaction<'_>) {
+        let waiting_flows = self.flows.iter().filter(|(_, flow)| {
+            flow.phase == Phase::LookingUp && OutgoingFlow::is_relay(flow.peer)
+        });
+        let waiting_flows = BTreeMap::from_iter(waiting_flows.map(|(id, flow)| (*id, flow.peer)));
+        for (id, peer) in waiting_flows {
+            let route = transaction.host.get_route(id.flow.recipient);
+            if route.is_some_and(|route| route.home == peer)
+                && transaction.host.get_link_state(peer) == LinkState::Up
+            {
+                self.restart_flow(id, None);
+            }
+        }
     }
 
     /// Continues a flow after the lookup that started when its last key was `last_key`.
