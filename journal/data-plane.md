@@ -24,6 +24,44 @@ The gain of the tags alone was not measured.
 
 ## What limits the peak rate
 
-Not known. CPU time per message has halved, but only about five of eight cores are busy, and a window of 16 messages for each sender gives the same
-62,000 messages/s as one of 4. So some stage is serial. Two untested candidates: the single link between the two relays runs on one event loop,
-and one account gets a share of 128 flows.
+Only five of eight cores were busy, and a window of 16 messages for each sender gave the rate of one of 4. The time of each thread, from `schedstat`, in
+percent of a core at 62,800 messages/s. After the plus is the time in the run queue.
+
+| | Four loops | Log | Mirror link | Mirror host | Checkpoint | Sum |
+|---|---|---|---|---|---|---|
+| The senders' relay | 271 + 46 | 13 + 26 | 14 + 15 | 13 + 22 | 12 + 7 | 326 |
+| The recipients' relay | 124 + 39 | 10 + 14 | 11 + 9 | 17 + 12 | 26 + 5 | 189 |
+
+So the idle cores are mostly the second relay's: a submit and its verdict cost 52 µs, and a delivery 30. The first conclusion was that nothing is serial. That was
+wrong too. The phases added up to 17 ms and the median delay was 34 to 55, and `ss` showed 400 to 600 KB of verdicts waiting in the first relay's socket.
+
+**A verdict held the link's read budget until its commit.** It counted with the 544 bytes of an input, against 352 KiB, so about 660 were in progress. At 10 ms each, that is
+the measured rate. `Credit` frames waited behind them. A frame without credit now counts only until it is handled, and a link's recent deliveries add to the budget.
+That halved p99, from 90 to 113 ms to 46 to 49, and made the window irrelevant. It did not raise the rate, because the CPU's limit is at the same level.
+
+| Tried, one run each, beside 56,000 to 63,000 | Messages/s | Conclusion |
+|---|---|---|
+| Stores in memory | 63,100 | Not the disk |
+| The driver on other cores; with 10 threads | 57,800; 56,700 | |
+| Groups every 1 ms; every 2 ms | 50,200; 55,200 | A commit gets shorter by less than its groups cost |
+| Ticks that end at 8, 24 or 128 inputs | 54,200; 57,700; 53,800 | |
+| Scheduler slices of 100 µs for the log and mirror threads | 58,600; 58,500 | A commit takes 1 ms less, and the loops wait longer |
+| Eight cores for each relay | 78,900; 83,000 after the fix | Even half-idle loops need 12 ms for a sender's cycle |
+
+Two limits remain, and twice the rate of `ae6e30d` needs both to move:
+
+1. **The CPU of the senders' relay.** 83,000 messages/s on 3.8 cores allow 46 µs.
+2. **The cycle of a sender.** Each of the 1,024 waits for its answer, so 83,000 messages/s allow 12.3 ms. A cycle takes 17: queue 0.8, handle 1.9, commit 5.4, release 1.0 and write 1.2, and about 7 in the
+   driver and in the socket before the next tick. That is why the relay is 85% busy and not 100%.
+
+| Share of the senders' relay | % |
+|---|---|
+| Device writes; reads and `epoll` | 14; 9 |
+| Device TLS, frames, sessions and the release | 13 |
+| Submit; verdict; transmission, with their 11 row writes | 12; 11; 7 |
+| Tag and queues; encoding the commit | 4; 4 |
+| The link | 5 |
+| Mirror link; mirror host; log; checkpoints | 5; 4; 4; 4 |
+
+The kernel has 35% and `memmove` 9%. No other function has over 3.3%, and the hottest instructions are loads that miss the cache: a tick moves more than the 512 KiB of a core's L2.
+Boxing deliveries would shrink an input only from 544 to 376 bytes, and was not built.
