@@ -31,3 +31,20 @@ syncs are the mirrors'; the relays make as many again. One run each.
 - **The apply thread** cost one more wake-up for each group. A group of up to 16 KiB is now applied by the thread that confirms it, unless
   the write buffer is full. CPU-µs per message in `comparison/quiet.toml`: 1,072, 1,179 and 1,151 before; 1,086, 1,138 and 1,062 after, so
   about 3% and within the noise. The median delay fell by 0.3 ms in each pair. That build also had a reused encoding buffer, which was not kept.
+
+## Small groups wait longer
+
+A relay with 114 messages/s each way still made 140 groups a second, and each cost about 0.9 ms: 0.2 in the log, 0.3 at the mirror's host, 0.2 on the link to it, and the release.
+An interval of 4 ms merges few commits at that rate. For Poisson arrivals, 10 ms would give about 87 groups and 16 ms about 60.
+
+A longer interval for all would slow two clients that each wait for their answers by a factor of four. So only the commit of a message waits 16 ms, and only if its device has had no
+submit answered in the last 50 ms and the group has less than 8 KiB. Outcomes that no session waits for, and acknowledgements without an awaited answer, now wait for up to 250 ms.
+The two changes were measured together, on a quiet machine, one run each, in different builds:
+
+| Six 4-core relays, 1,600 devices each | Groups/s | Cores of all six | p50 / p99 ms |
+|---|---|---|---|
+| Before | 140 | 0.95 | 5.9 / 11 |
+| After | 65 | 0.61 | 17.9 / 33 |
+
+The cost is 12 ms of median delay on a quiet relay. A device that ends its notification delay can wait 250 ms for an outcome that was deferred just before.
+With four cores the relay has huge pages and 155 MiB; with one it has 83.

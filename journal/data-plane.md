@@ -19,6 +19,10 @@ The two commits are over half of the latency. The machine was 85% idle: 9% nodes
 | First design of MAC tags | Fell to 35,000 messages/s in `vireo-compare`, and was replaced |
 | Commit `dc592542` | 52,000 messages/s |
 | Commit `734e60f8` | 61,000 messages/s |
+| Verdicts leave the read budget once handled | The same rate, and half the p99 |
+| Prefetching a batch's accounts and flows, and the next tasks | 64,100 and 54,700 messages/s, against 59,000 and 54,700 without. 10% and 2% more for each CPU-second, so within the noise |
+| Two bytes in the tags of a cached table | Not measured by itself; those comparisons had 2.4% of the time |
+| Commit `ec7a3a83` | 1.46 to 1.74 times `ae6e30d`. The mirror host's thread took 0.29 cores in one run, against 0.15 before mirrors stored images |
 
 The gain of the tags alone was not measured.
 
@@ -39,13 +43,15 @@ wrong too. The phases added up to 17 ms and the median delay was 34 to 55, and `
 the measured rate. `Credit` frames waited behind them. A frame without credit now counts only until it is handled, and a link's recent deliveries add to the budget.
 That halved p99, from 90 to 113 ms to 46 to 49, and made the window irrelevant. It did not raise the rate, because the CPU's limit is at the same level.
 
-| Tried, one run each, beside 56,000 to 63,000 | Messages/s | Conclusion |
+| Tried, in single runs, beside 56,000 to 63,000 | Messages/s | Conclusion |
 |---|---|---|
 | Stores in memory | 63,100 | Not the disk |
-| The driver on other cores; with 10 threads | 57,800; 56,700 | |
+| Before the fix, the driver on other cores; with 10 threads | 57,800; 56,700 | No gain |
 | Groups every 1 ms; every 2 ms | 50,200; 55,200 | A commit gets shorter by less than its groups cost |
-| Ticks that end at 8, 24 or 128 inputs | 54,200; 57,700; 53,800 | |
+| Ticks that end at 8, 24 or 128 inputs | 54,200; 57,700; 53,800 | No gain |
 | Scheduler slices of 100 µs for the log and mirror threads | 58,600; 58,500 | A commit takes 1 ms less, and the loops wait longer |
+| Those slices, and each loop pinned to a core | 63,100; 63,900 and 48,600, beside 64,100 and 54,700 | No gain |
+| A driver with 12 threads instead of 32 | 66,600 and 59,300, beside 64,100 and 54,700 | The driver's wake-ups cost 4 to 8%. It was left unchanged, so that the figures stay comparable |
 | Eight cores for each relay | 78,900; 83,000 after the fix | Even half-idle loops need 12 ms for a sender's cycle |
 
 Two limits remain, and twice the rate of `ae6e30d` needs both to move:
@@ -65,3 +71,5 @@ Two limits remain, and twice the rate of `ae6e30d` needs both to move:
 
 The kernel has 35% and `memmove` 9%. No other function has over 3.3%, and the hottest instructions are loads that miss the cache: a tick moves more than the 512 KiB of a core's L2.
 Boxing deliveries would shrink an input only from 544 to 376 bytes, and was not built.
+Not tried: profile-guided optimization, whose stored profile would become stale with any change of a dependency; transmitting within the submit's handler (about 3%); and
+computing a message's digest once instead of twice (1%).

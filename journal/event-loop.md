@@ -47,8 +47,7 @@ With that and the changes below (dc592542), the six relays used 0.52, 0.53 and 0
 
 A quiet one-core relay (114 messages/s each way, 1,500 devices) woke its loop 290 times a second, its log 340 times, its Tokio thread 250 times and its mirror host 170 times.
 The loop had 49% of the CPU time, and the rest went to 90 groups and 45 syncs for other relays each second. Every function ran on cold caches, so the cost follows the wake-ups.
-Devices' timers now have a slack of 100 ms, so that the end of a notification delay shares another wake-up. Halving the cost needs half of the groups, which adds 10 to 20 ms to each commit.
-That is not built.
+Devices' timers now have a slack of 100 ms, so that the end of a notification delay shares another wake-up. [Small groups wait longer](commit-scheduling.md#small-groups-wait-longer) since.
 
 ## Smaller changes
 
@@ -76,4 +75,20 @@ The writes are the kernel's TCP path, once for the answer to a submit and once f
 | hyper and axum | 6% |
 
 The profile is flat. TLS now prefers AES-128 with SHA-256, sockets inherit their options from the listener, and an accepted socket is no longer registered twice.
-Resumption saves only the certificate's signature, and its keys already outlast a restart. The next steps would be one packet for the tickets, `101` and `Hello`, and a faster X25519.
+Resumption saves only the certificate's signature, and its keys already outlast a restart.
+
+The tickets, `101` and `Hello` now share one write, of which a login had six; each had about 2% of the profile, and the gain was not measured by itself. On a quiet machine one core then
+admitted 1,330 devices a second beside 900 messages/s each way, which is about 550 µs each. Elliptic curves have a fifth of the time, and 2,500 a second allow 300 µs in all. That needs
+a resumption without a key exchange, which rustls lacks, and a path that bypasses Tokio and hyper.
+
+## Packets
+
+One relay with 12,000 devices, three peers and 200 messages/s each way, captured for 15 s on its link with a 1,500-byte MTU. Packets for each message in or out:
+
+| | Device data | Device ACKs | Peers and mirrors | Total |
+|---|---|---|---|---|
+| 171 groups/s | 2.95 | 2.32 | 5.0 | 10.3 |
+| 75 groups/s, once small groups wait longer | 2.91 | 2.36 | 4.2 | 9.5 |
+
+The devices alone take 5.3, of which pings, their pongs and the ACKs of those are about 1.5, so 6 in all needs rarer pings. Letting a verdict wait for the next delivery to its peer would save an estimated 0.7,
+but the recipient's home does not know whether the sender waits for it. At the peak rate, all nodes together use 3.0 packets a message on loopback.
