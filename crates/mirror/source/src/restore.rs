@@ -90,7 +90,7 @@ impl<'a> Restorer<'a> {
                             () = &mut declaration => return Err(RestoreError::Interrupted),
                         };
             let image = image.transpose().map_err(|error| self.record_failure(error))?;
-            let continued_log = download.plan.prefix;
+            let (continued_log, log_bytes) = (download.plan.prefix, download.plan.sum_bytes());
             let progress =
                 Arc::new(RestoreProgress::start(source, total_bytes, continued_log, target));
             let (sender, records) = mpsc::channel(MAX_QUEUED_FRAME_COUNT);
@@ -116,7 +116,7 @@ impl<'a> Restorer<'a> {
                 let head = LocalLog { tail: adoption.base, writer_id: adoption.writer_id };
                 match image {
                     Some(image) => {
-                        install_image(store, head, image, records, stop, &image_progress)
+                        install_image(store, head, image, records, log_bytes, stop, &image_progress)
                     }
                     None if should_clear_store => Ok(clear_store(store, records)?),
                     None => Ok(install_records(store, continued_log, head, records)?),
@@ -288,6 +288,7 @@ fn install_image(
     head: LocalLog,
     download: Arc<ImageDownload>,
     records: impl Iterator<Item = Result<Record, StoreError>>,
+    log_bytes: u64,
     stop: CancellationToken,
     progress: &RestoreProgress,
 ) -> Result<(), DownloadError> {
@@ -300,7 +301,7 @@ fn install_image(
     let write_pages = |files: &PartialFiles| {
         let _guard = guard;
         let ranges = match may_defer && files.get_total_bytes() > MAX_UNDEFERRED_BYTES {
-            true => files.list_required_pages(),
+            true => source.options.database.list_required_pages(files, log_bytes),
             false => files.list_all_pages(),
         };
         match download.fetch_pages(files, ranges, &stop, |count| progress.add_bytes(count)) {

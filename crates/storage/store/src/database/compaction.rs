@@ -38,6 +38,13 @@ pub(super) fn run_compactions(shared: &Shared, keyspace: Keyspace) -> Result<(),
         shared.progress.lock().sweep_deadlines[keyspace as usize]
             .get_or_insert(next_sweep_at.max(Instant::now()) + MAX_SWEEP_DELAY);
         raise_urgency(shared, &[keyspace]);
+        // Checkpoints may be waiting for a merge that the arrival of a page makes possible.
+        let is_partial = shared
+            .get_engine()
+            .partial_files
+            .as_ref()
+            .is_some_and(|files| files.get_missing_bytes() > 0);
+        let max_delay = if is_partial { MISSING_PAGE_POLL_INTERVAL } else { Duration::MAX };
         let mut has_compacted = run_compaction(shared, keyspace, Tree::compact_tables)?;
         let now = Instant::now();
         let sweep_delay = next_sweep_at.checked_duration_since(now);
@@ -58,7 +65,7 @@ pub(super) fn run_compactions(shared: &Shared, keyspace: Keyspace) -> Result<(),
                 let has_new_tables = progress.statistics.checkpoint_count > checkpoint_count;
                 !(has_compacted || has_new_tables || progress.is_stopping)
             },
-            sweep_delay.unwrap_or(Duration::MAX),
+            sweep_delay.map_or(max_delay, |delay| delay.min(max_delay)),
         );
         if progress.is_stopping {
             return Ok(());
@@ -127,6 +134,7 @@ pub(super) fn run_compaction(
 
 /// An overloaded relay would otherwise keep moving the queued messages that it is about to delete.
 const SWEEP_PAUSE_FACTOR: u32 = 30;
+const MISSING_PAGE_POLL_INTERVAL: Duration = Duration::from_millis(200);
 const MAX_SWEEP_PAUSE: Duration = Duration::from_secs(20);
 /// For this long a due sweep waits for paced compactions. A sweep is due nearly always, so without
 /// a delay no compaction would pause.

@@ -8,7 +8,9 @@ use vireo_state::Keyspace;
 
 use super::manifest::Manifest;
 use super::purge::Purge;
-use crate::engine::{Engine, ImageFile, PartialFiles, TableList, View, convert_to_batches};
+use crate::engine::{
+    Engine, ImageFile, PageRange, PartialFiles, TableList, View, convert_to_batches, needs_merges,
+};
 use crate::{Database, StoreError, remove_tree};
 
 /// The description of the files of one checkpoint.
@@ -76,7 +78,7 @@ impl Database {
 
     /// Like [`Self::install_batches`], if `batches` are the commits that follow `image`.
     ///
-    /// `write_pages` must write at least [`PartialFiles::list_required_pages`], and all pages of an
+    /// `write_pages` must write at least [`Self::list_required_pages`], and all pages of an
     /// untrusted image. If it leaves some missing, the caller writes those of
     /// [`Self::get_partial_files`] later, and reads wait for them meanwhile.
     pub fn install_image(
@@ -105,6 +107,11 @@ impl Database {
             let engine = Engine::open_partial(path, budget, Some(files))?;
             engine.load_batches(index, budget, batches).map(|()| engine)
         })
+    }
+
+    /// Returns the pages of `files` that [`Self::install_image`] reads, if it has `log_bytes` of batches.
+    pub fn list_required_pages(&self, files: &PartialFiles, log_bytes: u64) -> Vec<PageRange> {
+        files.list_required_pages(needs_merges(self.shared.budget, log_bytes))
     }
 
     /// Returns the files of a restore that has not finished.

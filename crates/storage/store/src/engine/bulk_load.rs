@@ -34,7 +34,7 @@ impl Engine {
     ) -> Result<(), StoreError> {
         let mut batches = batches.fuse();
         let core_count = thread::available_parallelism().map_or(1, NonZeroUsize::get);
-        let run_bytes = budget.write_buffer_bytes.min(MAX_RUN_BYTES) as usize;
+        let run_bytes = get_run_bytes(budget) as usize;
         // Nothing reads yet, so only the open files of a merge limit the runs of level 0.
         let run_count = (compute_descriptor_cache_capacity() / 4).clamp(4, MAX_MERGED_RUN_COUNT);
         // Shared by the compactions, and exclusive during a sweep.
@@ -145,6 +145,15 @@ impl Engine {
     }
 }
 
+/// Returns whether a load of `byte_count` bytes of batches may add too many runs for level 0 to hold.
+pub(crate) fn needs_merges(budget: MemoryBudget, byte_count: u64) -> bool {
+    byte_count / get_run_bytes(budget) > MAX_UNMERGED_RUN_COUNT
+}
+
+fn get_run_bytes(budget: MemoryBudget) -> u64 {
+    budget.write_buffer_bytes.min(MAX_RUN_BYTES)
+}
+
 /// Fills `run` with batches until they reach `run_bytes`. It is empty after the last batch.
 fn collect_run(
     run: &mut Vec<u8>,
@@ -172,6 +181,9 @@ fn create_thread_error() -> StoreError {
 
 /// Memory holds one run for each thread, and one more.
 const MAX_RUN_BYTES: u64 = 16 * MIB;
+/// A level has up to 255 runs, of which an image has up to 64. This leaves room for batches that expand
+/// to four times their size.
+const MAX_UNMERGED_RUN_COUNT: u64 = 40;
 const MAX_THREAD_COUNT: usize = 3;
 /// As many further runs may be listed while these are merged.
 const MAX_MERGED_RUN_COUNT: usize = 32;

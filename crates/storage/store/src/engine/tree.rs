@@ -278,8 +278,11 @@ impl Tree {
         last_level: usize,
     ) -> Result<bool, StoreError> {
         // A merge reads its tables without fetching them.
-        let partial_level = self.get_view().find_partial_level();
-        let last_level = partial_level.map_or(last_level, |level| last_level.min(level - 1));
+        let last_level = match self.get_view().find_partial_level() {
+            Some(0 | 1) => return Ok(false),
+            Some(level) => last_level.min(level - 1),
+            None => last_level,
+        };
         for strategy in Levels::from_tree(&self.inner).list_strategies(max_run_count, last_level) {
             let version = self.get_list_version();
             self.update_tables(|tree| tree.compact(strategy, SeqNo::MAX))?;

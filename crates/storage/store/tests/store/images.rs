@@ -19,7 +19,7 @@ use crate::support::{CONFIG, Rows, create_store, read_all_rows, read_files};
 #[test]
 fn store_with_missing_pages_reads_writes_and_compacts_like_a_complete_one() {
     let (copy, mut rows, mut random) = create_copy(1);
-    let (directory, store) = copy.install_required_pages();
+    let (directory, store) = copy.install_required_pages(u64::MAX);
     let files = store.database().get_partial_files().unwrap();
     let (missing_bytes, is_done) = (files.get_missing_bytes(), AtomicBool::new(false));
     assert!(missing_bytes > files.get_total_bytes() / 4, "{missing_bytes}");
@@ -60,9 +60,28 @@ fn store_with_missing_pages_reads_writes_and_compacts_like_a_complete_one() {
 }
 
 #[test]
+fn commits_that_wait_for_a_merge_of_missing_pages_continue_once_those_arrive() {
+    let (copy, mut rows, mut random) = create_copy(6);
+    let (_directory, store) = copy.install_required_pages(0);
+    let files = store.database().get_partial_files().unwrap();
+    std::thread::scope(|scope| {
+        scope.spawn(|| write_random_rows(&store, &mut rows, &mut random, 300));
+        // On a slow machine the pages arrive earlier, which is valid too.
+        let mut last_index = 0;
+        while store.database().applied_index() > last_index {
+            last_index = store.database().applied_index();
+            std::thread::sleep(Duration::from_millis(500));
+        }
+        copy.write_pages(&files, files.list_all_pages()).unwrap();
+    });
+    assert!(read_all_rows(store.database()).unwrap() == rows);
+    assert!(!store.database().has_found_damage());
+}
+
+#[test]
 fn non_blocking_read_of_a_missing_page_requests_a_load() {
     let (copy, rows, _) = create_copy(2);
-    let (_directory, store) = copy.install_required_pages();
+    let (_directory, store) = copy.install_required_pages(0);
     let mut writer = NonBlockingWriter::new(store.commit_queue().create_writer());
     let (key, expected) = (rows.iter())
         .find(|((keyspace, key), _)| {
@@ -80,7 +99,7 @@ fn non_blocking_read_of_a_missing_page_requests_a_load() {
 #[test]
 fn unfinished_restore_is_refused_and_removed_by_the_next_start() {
     let (copy, ..) = create_copy(3);
-    let (directory, store) = copy.install_required_pages();
+    let (directory, store) = copy.install_required_pages(0);
     let files = store.database().get_partial_files().unwrap();
     copy.write_pages(&files, files.list_all_pages()).unwrap();
     drop(store);
@@ -145,11 +164,12 @@ struct ImageCopy {
 }
 
 impl ImageCopy {
-    fn install_required_pages(&self) -> (TempDir, Store) {
+    fn install_required_pages(&self, log_bytes: u64) -> (TempDir, Store) {
         let directory = TempDir::new().unwrap();
         let database = Database::open(directory.path(), &CONFIG).unwrap();
-        let write_pages =
-            |files: &PartialFiles| self.write_pages(files, files.list_required_pages());
+        let write_pages = |files: &PartialFiles| {
+            self.write_pages(files, database.list_required_pages(files, log_bytes))
+        };
         let (image, batches) = (&self.image, std::iter::empty());
         database.install_image(image, ImageOrigin::Own, write_pages, image.index, batches).unwrap();
         let log = CommitLog::open(&database).unwrap();

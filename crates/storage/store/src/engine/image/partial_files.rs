@@ -168,13 +168,14 @@ impl PartialFiles {
         self.is_finished.load(Ordering::Acquire)
     }
 
-    /// Returns the pages without which the engine can neither open nor merge its level 0.
-    pub fn list_required_pages(&self) -> Vec<PageRange> {
+    /// Returns the pages without which the engine cannot open, and if `merges_first_level`, cannot merge
+    /// its level 0.
+    pub(crate) fn list_required_pages(&self, merges_first_level: bool) -> Vec<PageRange> {
         let list_ranges = |(file_index, PartialFile { description, .. }): (usize, &PartialFile)| {
             let end = description.byte_count;
             let byte_ranges = match &description.table {
                 None => [end.saturating_sub(MAX_BLOB_METADATA_BYTES)..end, 0..0],
-                Some(table) if table.level <= 1 => [0..end, 0..0],
+                Some(table) if merges_first_level && table.level <= 1 => [0..end, 0..0],
                 Some(table) => [table.top_level_index.clone(), table.metadata_offset..end],
             };
             byte_ranges.map(|bytes| PageRange { file_index, pages: convert_to_pages(bytes) })
@@ -188,11 +189,13 @@ impl PartialFiles {
         let files = files.sorted_by_key(|(_, file)| {
             let level = file.table.as_ref().map(|table| usize::from(table.level));
             let rank = match (file.get_keyspace(), level) {
-                (Keyspace::Records | Keyspace::Queues, Some(_)) => 0,
-                (Keyspace::MessageKeys, Some(LAST_LEVEL)) => 4,
-                (_, Some(_)) => 1,
-                (Keyspace::Queues, None) => 2,
-                (_, None) => 3,
+                // Checkpoints cannot be compacted without these.
+                (_, Some(0 | 1)) => 0,
+                (Keyspace::Records | Keyspace::Queues, Some(_)) => 1,
+                (Keyspace::MessageKeys, Some(LAST_LEVEL)) => 5,
+                (_, Some(_)) => 2,
+                (Keyspace::Queues, None) => 3,
+                (_, None) => 4,
             };
             (rank, level, Reverse(file.id))
         });
