@@ -52,3 +52,32 @@ Without any one of its 8 conditions it has a counterexample. It does not model t
 
 - A data block's `seek` returns false unless it finds the exact key. The first reader took that for the end of the block, and a scan skipped rows. The store's test compares 2,000 scans with a model, and failed.
 - `mirror-restore-exceeds-volume` sent mail until the copy had 950 MiB. A copy no longer keeps the whole log, so that took twice as much mail, and its set-up failed in one of two runs. It now sends 950 MiB.
+- The first build read levels 0 and 1 before it served, so that a checkpoint could always be compacted, and we took those for small. After a bulk load they had 3.7 of 10.3 GB. Their merges now wait for the pages.
+
+## Measurements
+
+[docs/performance/mirrors.md](../docs/performance/mirrors.md#backfill-and-restore) has the three runs of `72bcae40`. Where the time went, from the relay's restart:
+
+| Store | Seal and plan | Required pages and replay | Until half of the deliveries resume | Until 99% | Background copy |
+|---|---|---|---|---|---|
+| 1.5 GB | 0.2 s | 1.8 s for 272 MB | 7.2 s | 10.8 s | 16 s, 80 MB/s |
+| 10.3 GB | 0.1 s | 7.6 s for 4,022 MB | 14.6 s | 20.4 s | 50 s, 125 MB/s |
+
+A kill without the loss of the disk, in the first run, took 3.4 s for half and 4.8 s for 99%. So most of the remaining time is the devices' backoff and the backlog of the outage; it was not profiled.
+In the second run, p99 was 5.5 s from 14 to 54 s after the restart, against a requirement of 1 s.
+
+**The price.** Images added 0.6 to 0.9 times the log's bytes (the log is taken as 2.2 KB), where parts had added at most a fifth. That bound needed a log of up to six times the store, which is what a restore had to replay, so both cannot hold.
+Their CPU time was not measured by itself. Two ways to lower the bytes are untried: leave the bodies in the log, as the first design did, and send an image right after a compaction instead of before one.
+
+## A lost mirror: not solved
+
+A relay still confirms nothing until a mirror has a whole image. That takes 3.5 s for 1.15 GB instead of 10 s, of which 0.5 s pass before the switch, and it still grows with the store.
+
+| Option | Pause | Price |
+|---|---|---|
+| Confirm once `records` and `queues` have arrived. After a second loss, the other pages read as damage. | Grows with the accounts' state, which is 40% of these stores | A store with permanent holes |
+| Log an account's rows ahead of its first commit | None | A restore from such a copy needs a new incarnation for each account, and a report of what it lacks |
+| `mirror.count = 2` on large relays | None; it exists | Twice the traffic, and a start after a crash needs both |
+| A second mirror that gets only images | The files since its last image | A place in the register for a mirror without a log |
+
+The last one keeps today's rule and adds no state to an account, and should be tried first.
