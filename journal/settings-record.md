@@ -21,11 +21,13 @@ a change during a directory outage, a restored profile, a restored directory and
 | Can a stolen device choose the standby relays? | Not considered | It could have, because a device with the account key signs what the record says. The entry is therefore the signed policy itself. |
 
 **The model** (`settings_record/tests.rs`) runs the real record through every trace of 7 steps: two devices, an HTTP client, unrecorded changes, and several claims of which any may commit.
-Five mutants fail it. Two of them were in the first draft: every claim marked its entries, although an earlier claim can be the one that commits; and a claim marked entries that the
+Five mutants fail it. Two of them were mistakes of the design on paper: every claim marked its entries, although an earlier claim can be the one that commits; and a claim marked entries that the
 current home had not received yet, although the claim can end as a move.
+
+The model's first runs found two traces that the record cannot decide. Both need an unreachable directory and a recovery. The model now excludes them, and both are known issues:
+an HTTP client reverts an unrecorded change, which no other device can see; and an unrecorded change at the new home is overwritten by an older one that arrives late.
 
 **Costs.** `set_blocked` and `set_standby_preferences` open a connection to the directory, read and write. An account that has never changed either does not contact it. A device of ae6e30d no longer
 gets reports from upgraded ones, so it repeats a block that they have lifted. Sending it reports would keep the leak to the new home, and its repetition cannot be told from an HTTP client's new block.
 
-**Code.** The old merging had 415 lines in three files, and about 110 in its callers. The record, its encryption, exchange and schedule have about 560 in the library, and the directory has 130 more. So the library is not
-smaller, but it has lost the notices, the reports, the withdrawals and the prekey probe, and what remains is a pure merge that a model can check.
+**Code.** The library gained 874 lines and lost 635, so it is not smaller. It has lost the notices, the reports, the withdrawals and the prekey probe, and what remains is a pure merge that a model can check.
