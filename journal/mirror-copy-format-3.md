@@ -52,7 +52,7 @@ Without any one of its 8 conditions it has a counterexample. It does not model t
 
 - A data block's `seek` returns false unless it finds the exact key. The first reader took that for the end of the block, and a scan skipped rows. The store's test compares 2,000 scans with a model, and failed.
 - `mirror-restore-exceeds-volume` sent mail until the copy had 950 MiB. A copy no longer keeps the whole log, so that took twice as much mail, and its set-up failed in one of two runs. It now sends 950 MiB.
-- The first build read levels 0 and 1 before it served, so that a checkpoint could always be compacted, and we took those for small. After a bulk load they had 3.7 of 10.3 GB. Their merges now wait for the pages.
+- The first build read levels 0 and 1 before it served, so that a checkpoint could always be compacted, and we took those for small. After a bulk load they had 3.7 of 10.3 GB. Their merges now wait for the pages; that build is not measured.
 
 ## Measurements
 
@@ -67,7 +67,7 @@ A kill without the loss of the disk, in the first run, took 3.4 s for half and 4
 In the second run, p99 was 5.5 s from 14 to 54 s after the restart, against a requirement of 1 s.
 
 **The price.** Images added 0.6 to 0.9 times the log's bytes (the log is taken as 2.2 KB), where parts had added at most a fifth. That bound needed a log of up to six times the store, which is what a restore had to replay, so both cannot hold.
-Their CPU time was not measured by itself. Two ways to lower the bytes are untried: leave the bodies in the log, as the first design did, and send an image right after a compaction instead of before one.
+In `vireo-compare`, the mirror's thread on the bottleneck relay took 0.29 cores instead of 0.15 (one run); the source's CPU time was not measured by itself. Two ways to lower the bytes are untried: leave the bodies in the log, as the first design did, and send an image right after a compaction instead of before one.
 
 ## A lost mirror: not solved
 
