@@ -19,12 +19,24 @@ use tokio_util::task::AbortOnDropHandle;
 use vireo_client::{
     Client, ClientOptions, Draft, EntryKind, MAX_GROUP_CONTENT_BYTES, MAX_GROUP_MEMBERS,
 };
-use vireo_cluster::Cluster;
+use vireo_cluster::{Cluster, ClusterSpec};
 use vireo_transport::ProxyRules;
 
 use crate::measure_calls;
 
-pub async fn measure_operations(cluster: &Cluster, binary: &Path, directory: &Path) -> Result<()> {
+/// Starts a federation of its own, with the default rate limits except those for one address.
+pub async fn measure_operations(binary: &Path, directory: &Path) -> Result<()> {
+    let mut spec = ClusterSpec::new(binary, directory.join("federation"), 2);
+    for relay in &mut spec.relays {
+        relay.config_overrides = toml::toml! {
+            [rate_limits]
+            enabled = true
+            address_requests_per_second = 100_000
+            address_registrations_per_hour = 100_000
+        };
+    }
+    let cluster = &Cluster::create(&spec)?;
+    cluster.start().await?;
     // The members stand for a thousand separate devices, so they get every core.
     let runtime = tokio::runtime::Builder::new_multi_thread().enable_all().build()?;
     for member_count in [5, MAX_GROUP_MEMBERS] {
@@ -32,7 +44,7 @@ pub async fn measure_operations(cluster: &Cluster, binary: &Path, directory: &Pa
         measure_group(cluster, binary, &directory, member_count, runtime.handle()).await?;
     }
     runtime.shutdown_background();
-    Ok(())
+    cluster.stop().await
 }
 
 async fn measure_group(

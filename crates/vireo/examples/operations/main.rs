@@ -42,7 +42,7 @@ async fn main() -> Result<()> {
         cli::measure_operations(&cluster, &binary, &directory.path().join("cli")).await?;
     }
     if is_selected("groups") {
-        groups::measure_operations(&cluster, &binary, &directory.path().join("groups")).await?;
+        groups::measure_operations(&binary, &directory.path().join("groups")).await?;
     }
     if is_selected("many-devices") {
         socket::measure_many_devices(&cluster).await?;
