@@ -34,7 +34,11 @@ impl Client {
     pub async fn leave_group(&self, group: GroupId) -> Result<()> {
         // The messages that are queued by now were sent by a member.
         self.start_inbox();
-        self.wait_until_sealed(group.to_address()).await?;
+        tokio::select! {
+            biased;
+            result = self.wait_until_sealed(group.to_address()) => result?,
+            error = self.context.session.wait_for_login_refusal() => return Err(error),
+        }
         self.apply_group_operation(group, Operation::Leave).await
     }
 

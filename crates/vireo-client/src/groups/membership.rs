@@ -97,9 +97,12 @@ impl Membership {
     /// Returns whether this device encrypts for `account`. A removal that has become void still prevents
     /// that, until an admin adds the account again.
     pub fn may_send_to(&self, view: &View, account: AccountId) -> bool {
+        !self.is_suspended() && self.is_undisputed_member(view, account)
+    }
+
+    pub fn is_undisputed_member(&self, view: &View, account: AccountId) -> bool {
         let generation = view.members.get(&account).map_or(Generation::MAX, |last| last.generation);
         self.is_member(view, account)
-            && !self.is_suspended()
             && (self.seen_removals.get(&account) < Some(&generation)
                 || is_disabled(Rule::StickyRemoval))
     }

@@ -222,7 +222,7 @@ impl GroupState {
 }
 
 impl Groups<'_> {
-    /// Stores `state` and what it implies. This is the only place that starts or stops the encryption for a member.
+    /// Stores `state` and what it implies. No other function starts or stops the encryption for a member.
     pub(super) fn store_state(self, state: &GroupState) -> Result<()> {
         let (database, own, group) = (self.database, self.own.account, state.id);
         let (membership, view) = (&state.membership, state.membership.compute_view());
@@ -242,11 +242,14 @@ impl Groups<'_> {
             let old = Member::load(database, group, account)?;
             let (generation, is_member) =
                 (get_generation(account), membership.is_member(&view, account));
-            let may_send = suspension.is_none() && membership.may_send_to(&view, account);
+
             // A higher generation follows a removal, which this device may not have seen.
             let old_version =
                 old.filter(|old| old.generation >= generation).and_then(|old| old.joined_version);
-            let joined_version = may_send.then(|| old_version.unwrap_or(next_version));
+            // A suspension stops all sending by itself. The members stay in the audience of earlier messages.
+            let is_in_audience = membership.is_undisputed_member(&view, account)
+                && (suspension.is_none() || old_version.is_some());
+            let joined_version = is_in_audience.then(|| old_version.unwrap_or(next_version));
             let new = Member { generation, is_member, joined_version, chain_id: None };
             if old.is_some_and(|old| Member { chain_id: None, ..old } == new) {
                 continue;

@@ -306,7 +306,7 @@ impl Batch<'_> {
         let mut members = Vec::new();
         for (account, row) in rows {
             match Member::load(database, message.group, account)? {
-                Some(member) if member.joined_version.is_some() => {
+                Some(member) if member.joined_version.is_some() && summary.suspension.is_none() => {
                     members.push((account, row, member.chain_id))
                 }
                 _ => {

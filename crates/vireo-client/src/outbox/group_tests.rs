@@ -1,6 +1,6 @@
 //! Groups on in-memory profiles. The tests decide which envelope reaches whom, as a dishonest relay could.
 
-use std::collections::HashMap;
+use std::collections::{BTreeSet, HashMap};
 
 use vireo_protocol::{
     AccountId, Device, DeviceList, FlowId, Message, MessageKey, MessageStatus, SubmitMany,
@@ -20,6 +20,7 @@ use crate::groups::listing::load_group;
 use crate::groups::operations::Operation;
 use crate::key_fetch::FetchedKeys;
 use crate::profile::device_lists::{load_device_list, store_device_list};
+use crate::profile::groups::{GroupSummary, list_audience};
 use crate::profile::outbox::insert_draft;
 use crate::profile::properties::{Identity, Property};
 use crate::profile::sql::Statements;
@@ -182,6 +183,35 @@ fn void_removal_is_disputed_until_an_admin_adds_the_account_again() {
     network.change_group(ALICE, Operation::Add([carol].into()));
     network.send_text(BOB, "sent");
     assert_eq!(network.list_texts(CAROL), ["sent"]);
+}
+
+#[test]
+fn oversized_group_is_suspended_and_keeps_the_audience_of_its_messages() {
+    let mut network = Network::new(&[BOB, CAROL]);
+    network.change_group(ALICE, Operation::SetAdmins([network.get_account(BOB)].into()));
+    let load_summary = |network: &Network| {
+        GroupSummary::load_for_sending(&network.devices[CAROL].database, network.group)
+    };
+    let audience =
+        list_audience(&network.devices[CAROL].database, network.group, network.get_account(CAROL))
+            .unwrap();
+    let generate_accounts = || BTreeSet::from_iter((0..600).map(|_| AccountId(rand::random())));
+    let additions = [(ALICE, generate_accounts()), (BOB, generate_accounts())];
+    let deliver_change = |network: &mut Network, index, operation| {
+        network.apply_operation(index, operation);
+        let messages = network.seal_rows(index);
+        network.deliver_messages(vec![network.find_message(&messages, CAROL)]);
+    };
+    for (index, accounts) in additions.clone() {
+        deliver_change(&mut network, index, Operation::Add(accounts));
+    }
+    assert!(load_summary(&network).is_err_and(|error| error.to_string().contains("1203 members")));
+    deliver_change(&mut network, BOB, Operation::Remove(additions[1].1.clone()));
+    assert!(load_summary(&network).is_ok());
+    let current =
+        list_audience(&network.devices[CAROL].database, network.group, network.get_account(CAROL))
+            .unwrap();
+    assert!(audience.iter().all(|member| current.contains(member)));
 }
 
 #[test]

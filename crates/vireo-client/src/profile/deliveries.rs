@@ -67,7 +67,9 @@ impl GroupMessage {
     /// Returns whether this device may encrypt for `account`, which the message has a delivery for.
     pub fn may_send_to(self, database: &Connection, account: AccountId) -> Result<bool> {
         let member = Member::load(database, self.group, account)?;
-        Ok(member.is_some_and(|member| member.joined_version.is_some()))
+        Ok(member.is_some_and(|member| member.joined_version.is_some())
+            && GroupSummary::load(database, self.group)?
+                .is_some_and(|summary| summary.suspension.is_none()))
     }
 
     pub fn queue_delivery(self, database: &Connection, member: AccountId) -> Result<RowId> {
