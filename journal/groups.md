@@ -141,5 +141,15 @@ A group's id is stored where a recipient's is, behind a fixed prefix, so convers
 The first test of concurrent changes did not converge: two admins each added an account, and neither account heard of the other admin's changes until somebody wrote. It
 would have written to a removed member first. An admin that merges a concurrent addition now sends the new member its digest.
 
+## Measured
+
+600 bytes to 1,000 members upload 65,314 bytes, against a requirement of 70,000: 54 bytes for each copy, 8 of its part, 2 of signatures, and the body once. On a machine with a load
+average of 200 to 300 and a debug build, all members had decrypted it after 1.3 s (worst 2.9 s), which says nothing about the required 500 ms on an idle one.
+
+The worst gap is the creation: each invitation has all records, so 1,000 members cost 35 MB. The ciphertext could be one shared body with a wrapped key in each part, but a shared
+body has at most 16 KiB. That limit also puts the excess of a 16 KiB message into every part (655 KB). A further change costs an ordinary envelope for each member, and `list_conversations` passes the last 30 days' deliveries to each member.
+
+The seeded device scenarios found one fault in their first run: a message that crossed its sender's removal was an `Unreadable` entry, which promises a later result. It is now `GroupMessageRefused`.
+
 **Not provided.** A sender can give different members different content. After a theft, a chain heals only at its rotation. Records have no forward secrecy; the profile
 holds them anyway. Relays see who gets the same body.
