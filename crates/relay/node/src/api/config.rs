@@ -178,7 +178,7 @@ pub struct RateLimitConfig {
     pub address_requests_per_second: NonZeroU32,
     /// Open connections of one such address. Behind a reverse proxy, the proxy must limit them.
     pub address_connections: NonZeroU32,
-    /// Registrations from one such address. See [`Self::apply_open_defaults`].
+    /// Registrations from one such address. See `apply_open_defaults`.
     pub address_registrations_per_hour: Option<NonZeroU32>,
     /// The flows that one account starts, each from one of its devices to one recipient.
     pub new_recipients_per_hour: Option<NonZeroU32>,
