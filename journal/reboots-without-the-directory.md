@@ -33,3 +33,9 @@ In the replicated store, each copy of a large cache (140 MB) would have gone thr
 
 **A read-only mirror.** Storing each seal broke the restore from a read-only volume, which `mirror-read-only` showed. Such a mirror now answers the seal without
 storing it. That removes the first veto, as a reverted disk does, and leaves the third. Refusing the seal would keep the only copy from its relay.
+
+**Two timeouts in turn.** The first run of `reboots_without_directory.toml` delayed messages to a rebooted relay by its downtime plus 16.5 s, although it served after 4 s.
+Their senders had begun a lookup when the link failed, and waited 8 s for it. The rebooted relay then waited 8 s for its own lookup of each sender.
+A flow now continues once its link is up, and a start without the directory counts as a failed lookup.
+In one shortened run on a busy machine, 99% of each second's messages then arrived within the downtime plus 6 s. A few waited for the directory, probably as first messages of their flows.
+The full workload has not been repeated.
