@@ -143,8 +143,12 @@ would have written to a removed member first. An admin that merges a concurrent 
 
 ## Measured
 
-600 bytes to 1,000 members upload 65,314 bytes, against a requirement of 70,000: 54 bytes for each copy, 8 of its part, 2 of signatures, and the body once. On a machine with a load
-average of 200 to 300 and a debug build, all members had decrypted it after 1.3 s (worst 2.9 s), which says nothing about the required 500 ms on an idle one.
+600 bytes to 1,000 members upload 65,314 bytes, against a requirement of 70,000: 54 bytes for each copy, 8 of its part, 2 of signatures, and the body once. With a debug build and
+1,000 clients in one process, on a shared machine with a load average of 80 to 300, all members had decrypted it after a median of 1.3 s and 1.7 s in two runs (worst 2.9 s). The required 500 ms on an
+idle machine is neither shown nor refuted, and no profile says where the time goes.
+
+Each of six rules for keys was disabled in turn, and failed exactly one test of `outbox/group_tests.rs`: rotation at a removal, rotation at a revocation, no chain body after a later
+addition, giving out only the run's own chain, advancing after each message, and binding a chain to its group.
 
 The worst gap is the creation: each invitation has all records, so 1,000 members cost 35 MB. The ciphertext could be one shared body with a wrapped key in each part, but a shared
 body has at most 16 KiB. That limit also puts the excess of a 16 KiB message into every part (655 KB). A further change costs an ordinary envelope for each member, and `list_conversations` passes the last 30 days' deliveries to each member.
