@@ -9,7 +9,7 @@ Problem: a snapshot of 1,391 MB took 9 s to send and 13 s to install, 63 MB/s in
 | Install the rows while they arrive | Not built. At most 1.7 times, and the store's checkpoint lock would be held for as long as a deposed leader is silent |
 | **Copy the engine's files into a directory beside the store, and rename it** | Chosen. It shares the [images](mirror-copy-format-3.md) of the mirrors |
 
-`install_rate` compares both paths without the network. The gain has not been measured yet.
+`install_rate` compares both paths without the network. Small rows are read at 245 MB/s and then installed at 545, or 170 MB/s together; their files are copied at 1,870 to 2,110. Bodies go from 520 to 1,300.
 
 The cost: deleted rows that no compaction has removed are copied too, and damage in one of them fails the copy. A backup still copies rows.
 

@@ -28,6 +28,14 @@ Measured only together, with two relays of `memory_mib = 16`, 5 MB/s of messages
 
 Both are still overloaded. `vireo_commit_stall_seconds_total` now shows such waits.
 
+## The second run was worse
+
+With these changes, and with the mirrors' new images, p99 was 135 s, with 1.5% CPU steal and 22% in the worst second. No checkpoint stalled commits for over 0.2 s on the eight relays that were sampled, so that limit is gone.
+But images add 1,580 bytes for each exchange (6,780 to 8,060 in all), and deleted files are discarded at 110 to 580 MB/s. The disk writes 1,600 MB/s for one sequential writer, but only 440 to 910 of this mix,
+at up to 10 ms a write. A commit then takes 46 ms at the median and 683 at p99, and the 8 MiB that may be unconfirmed carry less than the load. Untested: a disk for each relay, no `discard`, and a larger bound.
+
+Three nodes of 2 cores held 20,000 messages/s before the images, in one run without steal, and 17,000 to 18,000 after. Raft takes 14 of the leader's 95 µs for each exchange, and the event loops 70.
+
 ## Not built
 
 | Option | Why |

@@ -57,5 +57,6 @@ Three things were serial: the leader waited for each group under 1 MiB, a follow
 | Before | 152, 152, 140 |
 | All three overlap, but the leader waits after any group under 4 KiB | 145, 138, 151 |
 | The leader waits only while less than 4 KiB are queued | 291, 355, 399 at a load average of 200, where the first row had 264, 329, 255: no gain shown |
+| The same in a release build on an idle machine, one run | 105, against 144 for `ae6e30d`; the minimum is 80 |
 
 The second row gained nothing: the group after a large one has only 4 ms of commits, so every other group was small. `small/slow_replicas.toml` cuts the power of the leader, and then of all nodes, while syncs overlap.
