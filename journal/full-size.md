@@ -98,3 +98,8 @@ had no answer at the end of the drain; its cause is unknown.
    22% in context switches. The relay machines sent and received 38 TCP segments for each exchange, idle devices' pings included.
 4. **Of the 68 switches,** 40 left a slow mirror, 12 a failed one, 9 returned to a former mirror and 7 went to a preferred kind. The crash caused some of the last three.
 5. **Checkpoints** of relay 0 were as large as its commits, and those of relays 1 to 3 were 44% of theirs. The limit is a fifth.
+
+# After longer commit intervals and mirror images
+
+**Question.** Do fewer commit groups lower the small relays' CPU time and disk writes at full size, what do images add, and does the run pass with its largest
+relays on the machines with the least steal?

@@ -122,7 +122,7 @@ pub struct NodeArguments {
     /// Machines on which `serve` runs the relays. Host i is in site i mod 4
     #[arg(long, value_delimiter = ',', requires = "key_seed", help_heading = "Across machines")]
     pub hosts: Vec<String>,
-    /// The fleet.toml of a running fleet in that federation, which is the workload's [fleet]
+    /// The fleet.toml of a running fleet in that federation, which is the workload's `[fleet]`
     #[arg(long, value_name = "FILE", requires_all = ["hosts", "fleet_agents"], help_heading = "Across machines")]
     pub fleet_config: Option<PathBuf>,
     /// HOST:PORT of the agent on each of its machines, the spare ones included
