@@ -329,7 +329,10 @@ impl Federation {
     /// Returns a client with its own connections to the directory of `info`. Its calls time out like a lookup,
     /// unless a slow transfer progresses.
     pub(crate) fn connect_to_directory(&self, info: &FederationInfo) -> DirectoryClient {
-        create_directory_client(info, self.options(), self.compute_lookup_timeout())
+        let client = create_directory_client(info, self.options(), self.compute_lookup_timeout());
+        // The nodes that a relay has named may have replaced all those of `info`.
+        client.add_addresses(&self.0.directory.get_federation().directory_addresses);
+        client
     }
 
     /// Asks the directory for the descriptor of `relay`. A failure keeps the cached one.
