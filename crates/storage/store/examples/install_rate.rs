@@ -44,7 +44,7 @@ fn main() -> anyhow::Result<()> {
     let replica_directory = tempfile::tempdir()?;
     let replica = Database::open(replica_directory.path(), &StoreConfig::default())?;
     let (start_time, source) = (Instant::now(), database.open_image()?);
-    let mut incoming = replica.receive_image(source.image.clone())?;
+    let mut incoming = replica.receive_image(source.image.clone(), source.max_written_index)?;
     source.read_chunks(|chunk| incoming.write_chunk(&chunk))?;
     replica.install_incoming_image(incoming, source.metadata.clone())?;
     println!("copy of the files: {:.0} MB/s of the stream", compute_rate(start_time));

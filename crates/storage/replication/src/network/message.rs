@@ -61,8 +61,12 @@ pub(crate) enum RaftRequest {
     TransferLeader(TransferLeaderRequest<Types>),
     /// Precedes the opening of the checkpoint, which an unreachable node must not cause.
     ProbeSnapshot,
-    /// The files of a checkpoint, and its metadata.
-    StartSnapshot(Box<Image>, Bytes),
+    /// The files of a checkpoint, and the other fields of [`vireo_storage::OpenImage`].
+    StartSnapshot {
+        image: Box<Image>,
+        metadata: Bytes,
+        max_written_index: u64,
+    },
     SnapshotChunk(Bytes),
     /// Installs the chunks that this connection has carried since `StartSnapshot`.
     InstallSnapshot(Vote, SnapshotMeta),

@@ -118,7 +118,8 @@ impl RaftClient {
         }
         tracing::info!(address = self.client.address, "sending a snapshot");
         let cost_bytes = (image.files.len() + TABLE_LIST_FILE_COUNT) * FILE_COST_BYTES;
-        let request = RaftRequest::StartSnapshot(image, metadata);
+        let max_written_index = source.max_written_index;
+        let request = RaftRequest::StartSnapshot { image, metadata, max_written_index };
         expect_ready_for_chunk(self.send_request(request, cost_bytes).await)?;
         let byte_count = self.send_chunks(source).await?;
         tracing::info!(address = self.client.address, byte_count, "sent a snapshot");

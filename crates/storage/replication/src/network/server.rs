@@ -184,9 +184,11 @@ impl Handler {
                 Response::TransferLeader(raft.handle_transfer_leader(request).await?)
             }
             RaftRequest::ProbeSnapshot => Response::ReadyForChunk,
-            RaftRequest::StartSnapshot(image, metadata) => {
+            RaftRequest::StartSnapshot { image, metadata, max_written_index } => {
                 let database = self.node.database.clone();
-                self.snapshot = Some(ReceivedSnapshot::create(database, *image, metadata).await?);
+                let snapshot =
+                    ReceivedSnapshot::create(database, *image, metadata, max_written_index);
+                self.snapshot = Some(snapshot.await?);
                 Response::ReadyForChunk
             }
             RaftRequest::SnapshotChunk(chunk) => {

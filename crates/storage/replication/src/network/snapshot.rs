@@ -19,8 +19,10 @@ impl ReceivedSnapshot {
         database: Database,
         image: Image,
         metadata: Bytes,
+        max_written_index: u64,
     ) -> io::Result<Self> {
-        let incoming = spawn_blocking(move || database.receive_image(image)).await?;
+        let incoming =
+            spawn_blocking(move || database.receive_image(image, max_written_index)).await?;
         Ok(Self {
             incoming: Some(incoming.map_err(io::Error::other)?),
             metadata,

@@ -30,6 +30,8 @@ pub struct OpenImage {
     pub image: Image,
     /// The metadata of its checkpoint.
     pub metadata: Bytes,
+    /// No file has rows of a later commit. It exceeds `image.index` after an interrupted checkpoint.
+    pub max_written_index: u64,
     engine: Arc<Engine>,
     _views: Vec<View>,
 }
@@ -62,7 +64,8 @@ impl Database {
         let _checkpoint_guard = self.shared.checkpoint_lock.lock();
         // After a failed checkpoint the engine's rows do not match the manifest.
         self.shared.check_failure()?;
-        let Manifest { checkpoint, purge, .. } = self.shared.progress.lock().manifest.clone();
+        let Manifest { checkpoint, max_written_index, purge, .. } =
+            self.shared.progress.lock().manifest.clone();
         let engine = self.shared.get_engine();
         let (mut lists, mut files, mut views) = (Vec::new(), Vec::new(), Vec::new());
         for keyspace in Keyspace::ALL {
@@ -73,7 +76,13 @@ impl Database {
         }
         let lists = lists.try_into().expect("each keyspace has a list");
         let image = Image { index: checkpoint.index, purge, lists, files };
-        Ok(OpenImage { image, metadata: checkpoint.metadata, engine, _views: views })
+        Ok(OpenImage {
+            image,
+            metadata: checkpoint.metadata,
+            max_written_index,
+            engine,
+            _views: views,
+        })
     }
 
     /// Like [`Self::install_batches`], if `batches` are the commits that follow `image`.

@@ -17,6 +17,7 @@ use crate::{
 /// The files of an [`Image`], in a directory that a drop or the next start removes. The drop blocks.
 pub struct IncomingImage {
     image: Image,
+    max_written_index: u64,
     directory: IncomingDirectory,
     files: Arc<PartialFiles>,
     /// Where the next chunk starts.
@@ -84,12 +85,27 @@ impl Drop for IncomingDirectory {
 
 impl Database {
     /// Creates the empty files of `image`, which must come from a trusted node. Blocks.
-    pub fn receive_image(&self, image: Image) -> Result<IncomingImage, StoreError> {
+    ///
+    /// `max_written_index` is [`OpenImage::max_written_index`] of that node.
+    pub fn receive_image(
+        &self,
+        image: Image,
+        max_written_index: u64,
+    ) -> Result<IncomingImage, StoreError> {
         let name = format!("{DIRECTORY_PREFIX}{}", NEXT_NUMBER.fetch_add(1, Ordering::Relaxed));
         let directory = IncomingDirectory(self.shared.directory.join(name));
         let files = Arc::new(PartialFiles::create(&directory.0, &image.lists, &image.files)?);
         let (file_index, page_index, unsynced_bytes, syncs) = Default::default();
-        Ok(IncomingImage { image, directory, files, file_index, page_index, unsynced_bytes, syncs })
+        Ok(IncomingImage {
+            image,
+            max_written_index,
+            directory,
+            files,
+            file_index,
+            page_index,
+            unsynced_bytes,
+            syncs,
+        })
     }
 
     /// Atomically replaces the whole state with `incoming`, whose checkpoint has `metadata`. Later
@@ -99,7 +115,7 @@ impl Database {
         incoming: IncomingImage,
         metadata: Bytes,
     ) -> Result<(), StoreError> {
-        let IncomingImage { image, directory, files, syncs, .. } = incoming;
+        let IncomingImage { image, max_written_index, directory, files, syncs, .. } = incoming;
         syncs.wait_for_all()?;
         if let byte_count @ 1.. = files.get_missing_bytes() {
             return Err(StoreError::InvalidSnapshot(format!("{byte_count} bytes are missing")));
@@ -107,7 +123,7 @@ impl Database {
         files.finish()?;
         let checkpoint = Position { index: image.index, metadata };
         let manifest =
-            Manifest { checkpoint, purge: image.purge, ..Manifest::from_index(image.index) };
+            Manifest { checkpoint, max_written_index, purge: image.purge, ..Manifest::default() };
         self.replace_engine(manifest, |path| {
             rename_durably(&directory.0, path)?;
             Engine::verify_table_lists(path)?;

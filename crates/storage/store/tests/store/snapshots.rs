@@ -6,7 +6,7 @@ use bytes::Bytes;
 use tempfile::TempDir;
 use vireo_state::{Keyspace, State};
 use vireo_storage::{
-    Database, IncomingImage, Position, Store, StoreError, Urgency, append_put,
+    CommitQueue, Database, IncomingImage, Position, Store, StoreError, Urgency, Writer, append_put,
     list_numbered_entries,
 };
 
@@ -42,8 +42,10 @@ fn snapshot_replaces_the_whole_state_durably() {
 /// Passes the first `chunk_count` chunks of the image of `source` to `destination`.
 fn copy_image(source: &Database, destination: &Database, chunk_count: usize) -> IncomingImage {
     let image = source.open_image().unwrap();
-    let (mut incoming, mut indexes) =
-        (destination.receive_image(image.image.clone()).unwrap(), 0..chunk_count);
+    let (mut incoming, mut indexes) = (
+        destination.receive_image(image.image.clone(), image.max_written_index).unwrap(),
+        0..chunk_count,
+    );
     image
         .read_chunks(|chunk| indexes.next().map_or(Ok(()), |_| incoming.write_chunk(&chunk)))
         .unwrap();
@@ -83,6 +85,46 @@ fn incoming_image_replaces_the_state_only_if_it_is_complete_and_leaves_no_files(
         database.write_checkpoint().unwrap();
     }
     assert!(read_all_rows(&destination).unwrap() == read_all_rows(&source).unwrap());
+}
+
+/// Applies the writes of `write_rows` as commit `index`, and returns its payload.
+fn apply_writes(database: &Database, index: u64, write_rows: impl FnOnce(&mut Writer)) -> Bytes {
+    let queue = CommitQueue::new(database);
+    let mut writer = queue.create_writer();
+    write_rows(&mut writer);
+    writer.commit_with(Urgency::Immediate, drop);
+    let group = queue.take_group().unwrap();
+    let payload = group.payload().clone();
+    database.apply(index, &payload, Bytes::new()).unwrap();
+    group.complete(Ok(()));
+    payload
+}
+
+#[test]
+fn row_from_an_interrupted_checkpoint_can_be_deleted_after_a_copy_of_the_image() {
+    let keyspaces = [Keyspace::Records, Keyspace::Queues];
+    let (source_directory, source) = create_database(0, 100);
+    let insertion = apply_writes(&source, 101, |writer| {
+        keyspaces.into_iter().for_each(|keyspace| writer.insert(keyspace, b"key", Bytes::new()));
+    });
+    // The checkpoint writes `Records`, and fails on `Queues`.
+    let queue_tables = source_directory.path().join("tables-0/queues/tables");
+    std::fs::remove_dir(&queue_tables).unwrap();
+    source.write_checkpoint().unwrap_err();
+    drop(source);
+    std::fs::create_dir(&queue_tables).unwrap();
+    let source = Database::open(source_directory.path(), &CONFIG).unwrap();
+
+    let (_directory, destination) = create_database(0, 1);
+    let incoming = copy_image(&source, &destination, usize::MAX);
+    destination.install_incoming_image(incoming, Bytes::new()).unwrap();
+    assert_eq!((destination.applied_index(), read_all_rows(&destination).unwrap().len()), (100, 1));
+    destination.apply(101, &insertion, Bytes::new()).unwrap();
+    apply_writes(&destination, 102, |writer| {
+        keyspaces.into_iter().for_each(|keyspace| writer.delete(keyspace, b"key"));
+    });
+    destination.write_checkpoint().unwrap();
+    assert_eq!(read_all_rows(&destination).unwrap().len(), 0);
 }
 
 #[test]
