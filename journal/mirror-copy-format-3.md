@@ -52,6 +52,10 @@ Without any one of its 8 conditions it has a counterexample. It does not model t
 
 - A data block's `seek` returns false unless it finds the exact key. The first reader took that for the end of the block, and a scan skipped rows. The store's test compares 2,000 scans with a model, and failed.
 - `mirror-restore-exceeds-volume` sent mail until the copy had 950 MiB. A copy no longer keeps the whole log, so that took twice as much mail, and its set-up failed in one of two runs. It now sends 950 MiB.
+  That loosened it: the copy (677 MiB) fitted the volume (749 MiB), and the script ended before the restore. It now awaits the end, on a volume that is 105 MiB smaller.
+  It cannot assert that the copy is larger than the volume, because a new image shrinks the copy to about the store: more mail gave 872 MiB, and 702 a few seconds later.
+- Missing pages counted as free space, so the replay and new messages could take their room, and the copy would then retry for ever. They are now subtracted, and deferred only if the image, the log and the reserve fit.
+- A start removes a partial store before it has asked a mirror, so commits made during the restore depend on their mirror alone. This is open. Keeping the files would double the space that a restart needs, and no start can open them without the bitmap of their pages.
 - The first build read levels 0 and 1 before it served, so that a checkpoint could always be compacted, and we took those for small. After a bulk load they had 3.7 of 10.3 GB. Their merges now wait for the pages; that build is not measured.
 
 ## Measurements

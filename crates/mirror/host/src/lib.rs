@@ -94,6 +94,8 @@ struct Shared {
 pub struct NodeNeeds {
     /// Free disk space that the node needs for itself.
     pub reserved_bytes: u64,
+    /// What the node's restore has yet to write, besides `reserved_bytes`.
+    pub missing_bytes: u64,
     /// The node is about to close, so relays should move to other mirrors.
     pub is_closing: bool,
 }

@@ -23,7 +23,7 @@ use crate::config::Limits;
 use crate::disk::{Disk, SyncTicket};
 use crate::headroom::Headroom;
 use crate::reboots::UnsealedFile;
-use crate::{Shared, maintenance};
+use crate::{NodeNeeds, Shared, maintenance};
 
 /// The state that the tasks of the mirror's thread share.
 pub(crate) struct Service {
@@ -135,7 +135,9 @@ impl Service {
     /// Adjusts the quota to the free disk space, and publishes the status.
     pub fn update_status(&self) {
         let free_bytes = get_available_bytes(&self.directory).unwrap_or(0) + self.get_used_bytes();
-        let node_bytes = self.shared.node_needs.lock().reserved_bytes;
+        let NodeNeeds { reserved_bytes: node_bytes, missing_bytes, .. } =
+            *self.shared.node_needs.lock();
+        let free_bytes = free_bytes.saturating_sub(missing_bytes);
         let unreserved_bytes = free_bytes.saturating_sub(node_bytes.max(MIN_RESERVED_BYTES));
         let share = unreserved_bytes as f64 * self.limits.free_space_fraction;
         let quota_bytes = self.limits.disk_bytes.min(share as u64);

@@ -300,8 +300,12 @@ fn install_image(
         && store.database.applied_index() == 0;
     let write_pages = |files: &PartialFiles| {
         let _guard = guard;
-        let ranges = match may_defer && files.get_total_bytes() > MAX_UNDEFERRED_BYTES {
-            true => source.options.database.list_required_pages(files, log_bytes),
+        let database = &source.options.database;
+        let should_defer = may_defer
+            && files.get_total_bytes() > MAX_UNDEFERRED_BYTES
+            && database.has_room_to_defer(files, log_bytes)?;
+        let ranges = match should_defer {
+            true => database.list_required_pages(files, log_bytes),
             false => files.list_all_pages(),
         };
         match download.fetch_pages(files, ranges, &stop, |count| progress.add_bytes(count)) {

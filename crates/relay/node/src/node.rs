@@ -197,8 +197,12 @@ async fn monitor_disk(relay: Arc<Relay>) -> anyhow::Result<()> {
         // Deleted rows free their space only after a checkpoint, which must therefore fit.
         let reserved_bytes = vireo_storage::compute_reserved_bytes(statistics.disk_bytes)
             .max(statistics.unflushed_bytes);
-        let is_closing = relay.is_closing();
-        relay.mirroring.host.set_node_needs(NodeNeeds { reserved_bytes, is_closing });
+        let (missing_bytes, is_closing) = (statistics.missing_bytes, relay.is_closing());
+        relay.mirroring.host.set_node_needs(NodeNeeds {
+            reserved_bytes,
+            missing_bytes,
+            is_closing,
+        });
         relay
             .free_disk_bytes
             .store(statistics.available_bytes.saturating_sub(reserved_bytes), Relaxed);

@@ -7,7 +7,7 @@ use vireo_state::Keyspace;
 use super::Shared;
 use crate::engine::Tree;
 use crate::free_space::SweepThreshold;
-use crate::{Database, StoreError, compute_reserved_bytes, get_available_bytes};
+use crate::{Database, StoreError, compute_reserved_bytes};
 
 impl Database {
     /// Makes the next sweep of each keyspace free deleted rows as on a nearly full disk.
@@ -39,11 +39,7 @@ pub(super) fn run_compactions(shared: &Shared, keyspace: Keyspace) -> Result<(),
             .get_or_insert(next_sweep_at.max(Instant::now()) + MAX_SWEEP_DELAY);
         raise_urgency(shared, &[keyspace]);
         // Checkpoints may be waiting for a merge that the arrival of a page makes possible.
-        let is_partial = shared
-            .get_engine()
-            .partial_files
-            .as_ref()
-            .is_some_and(|files| files.get_missing_bytes() > 0);
+        let is_partial = shared.get_missing_bytes() > 0;
         let max_delay = if is_partial { MISSING_PAGE_POLL_INTERVAL } else { Duration::MAX };
         let mut has_compacted = run_compaction(shared, keyspace, Tree::compact_tables)?;
         let now = Instant::now();
@@ -90,7 +86,7 @@ pub(super) fn raise_urgency(shared: &Shared, keyspaces: &[Keyspace]) {
 
 fn is_disk_nearly_full(shared: &Shared) -> bool {
     let reserved_bytes = compute_reserved_bytes(shared.get_engine().sum_disk_bytes());
-    get_available_bytes(&shared.directory).is_ok_and(|bytes| bytes < reserved_bytes / 2 * 3)
+    shared.get_available_bytes().is_ok_and(|bytes| bytes < reserved_bytes / 2 * 3)
 }
 
 fn reclaim_tree(tree: &Tree, is_space_low: bool) -> Result<bool, StoreError> {

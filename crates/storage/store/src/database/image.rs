@@ -11,7 +11,7 @@ use super::purge::Purge;
 use crate::engine::{
     Engine, ImageFile, PageRange, PartialFiles, TableList, View, convert_to_batches, needs_merges,
 };
-use crate::{Database, StoreError, remove_tree};
+use crate::{Database, StoreError, compute_reserved_bytes, remove_tree};
 
 /// The description of the files of one checkpoint.
 #[derive(Clone, Serialize, Deserialize)]
@@ -116,6 +116,18 @@ impl Database {
             let engine = Engine::open_partial(path, budget, Some(files))?;
             engine.load_batches(index, budget, batches).map(|()| engine)
         })
+    }
+
+    /// Returns whether [`Self::install_image`] may leave pages of `files` missing, if it has `log_bytes`
+    /// of batches. No sweep runs until those pages have arrived, so all of it must fit without one.
+    pub fn has_room_to_defer(
+        &self,
+        files: &PartialFiles,
+        log_bytes: u64,
+    ) -> Result<bool, StoreError> {
+        let store_bytes = files.get_total_bytes().saturating_add(log_bytes);
+        let needed_bytes = store_bytes.saturating_add(compute_reserved_bytes(store_bytes));
+        Ok(needed_bytes <= self.shared.get_available_bytes()?)
     }
 
     /// Returns the pages of `files` that [`Self::install_image`] reads, if it has `log_bytes` of batches.

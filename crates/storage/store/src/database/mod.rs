@@ -31,7 +31,7 @@ use vireo_state::Keyspace;
 
 use crate::batch::expand_batch;
 use crate::engine::Engine;
-use crate::files::{create_directory, get_available_bytes};
+use crate::files::create_directory;
 use crate::log::get_encoded_length;
 use crate::{DirectoryLock, StoreConfig, StoreError};
 
@@ -54,8 +54,11 @@ pub struct Statistics {
     pub disk_bytes: u64,
     /// Size of the table files of each of [`Keyspace::ALL`].
     pub keyspace_disk_bytes: [u64; Keyspace::ALL.len()],
-    /// Free space for the data directory; 0 if it cannot be queried or writes wait for space.
+    /// Free space for the data directory, less `missing_bytes`; 0 if it cannot be queried or writes
+    /// wait for space.
     pub available_bytes: u64,
+    /// The part of `disk_bytes` that a restore has yet to write.
+    pub missing_bytes: u64,
     /// Applied non-empty group commits. On a single node each costs one fsync.
     pub commit_count: u64,
     /// Total length of those commits.
@@ -272,12 +275,13 @@ impl Database {
         let engine = self.shared.get_engine();
         let keyspace_disk_bytes =
             Keyspace::ALL.map(|keyspace| engine.get_tree(keyspace).get_disk_bytes());
-        let available_bytes = get_available_bytes(&self.shared.directory).unwrap_or(0);
+        let available_bytes = self.shared.get_available_bytes().unwrap_or(0);
         let progress = self.shared.progress.lock();
         Statistics {
             disk_bytes: keyspace_disk_bytes.iter().sum(),
             keyspace_disk_bytes,
             available_bytes: if progress.is_disk_full() { 0 } else { available_bytes },
+            missing_bytes: self.shared.get_missing_bytes(),
             is_damaged: Keyspace::ALL
                 .into_iter()
                 .any(|keyspace| engine.get_tree(keyspace).is_quarantined()),

@@ -184,6 +184,18 @@ impl Shared {
     pub(super) fn get_engine(&self) -> Arc<Engine> {
         self.layers.load().engine.clone()
     }
+
+    /// Returns the size of the pages that a restore has yet to write.
+    pub(super) fn get_missing_bytes(&self) -> u64 {
+        self.get_engine().partial_files.as_ref().map_or(0, |files| files.get_missing_bytes())
+    }
+
+    /// Returns the free space less the missing pages, for which their sparse files have no blocks.
+    pub(super) fn get_available_bytes(&self) -> Result<u64, StoreError> {
+        // In this order, a page that is written between the two reads is subtracted twice, not omitted.
+        let missing_bytes = self.get_missing_bytes();
+        Ok(crate::get_available_bytes(&self.directory)?.saturating_sub(missing_bytes))
+    }
 }
 
 /// Returns `engine` with an empty memtable.

@@ -110,6 +110,21 @@ fn unfinished_restore_is_refused_and_removed_by_the_next_start() {
 }
 
 #[test]
+fn finish_waits_for_the_last_pages() {
+    let (copy, ..) = create_copy(7);
+    let (_directory, store) = copy.install_required_pages(0);
+    let files = store.database().get_partial_files().unwrap();
+    std::thread::scope(|scope| {
+        let thread = scope.spawn(|| files.finish());
+        std::thread::sleep(Duration::from_millis(100));
+        assert!(!files.is_finished());
+        copy.write_pages(&files, files.list_all_pages()).unwrap();
+        thread.join().unwrap().unwrap();
+    });
+    assert!(files.is_finished());
+}
+
+#[test]
 fn untrusted_image_gives_the_same_rows_and_no_change_of_it_causes_a_panic() {
     let (mut copy, mut rows, mut random) = create_copy(4);
     let mut batch = Vec::new();

@@ -191,3 +191,38 @@ impl Engine {
 
 /// About the time of the fsyncs with which a compaction ends.
 const LIST_RETRY_DELAY: Duration = Duration::from_millis(5);
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::{Database, ImageOrigin, StoreConfig, get_available_bytes};
+
+    /// The margins are a quarter of the free space, because other processes use the volume too.
+    #[test]
+    fn missing_pages_are_not_free_space() {
+        let directory = tempfile::tempdir().unwrap();
+        let database = Database::open(directory.path(), &StoreConfig::default()).unwrap();
+        let mut image = database.open_image().unwrap().image;
+        let quarter_bytes = get_available_bytes(directory.path()).unwrap() / 4;
+        let byte_count = 2 * quarter_bytes;
+        image.files.push(ImageFile {
+            keyspace_index: 0,
+            id: 1,
+            checksum: 0,
+            byte_count,
+            table: None,
+        });
+        let write_pages = |files: &PartialFiles| {
+            assert!(database.has_room_to_defer(files, 0)?);
+            assert!(!database.has_room_to_defer(files, 3 * quarter_bytes)?);
+            Ok(())
+        };
+        database.install_image(&image, ImageOrigin::Own, write_pages, 0, [].into_iter()).unwrap();
+        let statistics = database.collect_statistics();
+        assert!(statistics.missing_bytes >= byte_count, "{statistics:?}");
+        assert!(
+            (quarter_bytes..3 * quarter_bytes).contains(&statistics.available_bytes),
+            "{statistics:?}"
+        );
+    }
+}

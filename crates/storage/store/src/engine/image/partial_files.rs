@@ -266,9 +266,10 @@ impl PartialFiles {
         sync_path(&self.files[file_index].description.get_path(&self.directory))
     }
 
-    /// Makes the files durable, and lets later processes open them. No page may be missing. Blocks.
+    /// Makes the files durable, and lets later processes open them. Blocks, first until no page is missing.
     pub fn finish(&self) -> Result<(), StoreError> {
-        assert_eq!(self.get_missing_bytes(), 0, "a restore finishes with missing pages");
+        // Another thread may have marked the last pages as present, and not yet counted them.
+        self.wait_for_all_pages();
         (0..self.files.len()).try_for_each(|index| self.sync_file(index))?;
         self.list_paths.iter().try_for_each(|path| sync_path(path))?;
         for tree_path in Keyspace::ALL.map(|keyspace| get_tree_path(&self.directory, keyspace)) {
