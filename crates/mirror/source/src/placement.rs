@@ -35,6 +35,8 @@ struct Candidate {
     /// Since when the relay has deferred new messages for lack of room on this mirror.
     full_since: Option<Instant>,
     failure_count: u32,
+    /// Whether the last failure was an answer, such as an offer without room.
+    has_refused: bool,
     next_probe_at: Option<Instant>,
     /// The level and the time of the last penalty. Unlike `failure_count`, no probe clears it.
     penalty: Option<(u32, Instant)>,
@@ -137,11 +139,18 @@ impl Placement {
     /// The failures before the next probe count as one, so that the backoff follows the outage's length.
     pub fn record_failure(&mut self, address: &MirrorAddress, now: Instant) {
         let candidate = self.candidates.entry(address.clone()).or_default();
+        candidate.has_refused = false;
         if candidate.failure_count > 0 && candidate.next_probe_at > Some(now) {
             return;
         }
         candidate.next_probe_at = Some(now + PROBE_BACKOFF.compute_delay(candidate.failure_count));
         candidate.failure_count += 1;
+    }
+
+    /// Records the failure of a node that has answered, and so can still be asked to export.
+    pub fn record_refusal(&mut self, address: &MirrorAddress, now: Instant) {
+        self.record_failure(address, now);
+        self.candidates.entry(address.clone()).or_default().has_refused = true;
     }
 
     /// Ranks a mirror that has delayed commits last, for a time that doubles with each level.
@@ -226,7 +235,8 @@ impl Placement {
     pub fn list_reachable_relays(&self) -> Vec<MirrorAddress> {
         let ranked = self.rank_candidates(&[]).into_iter().map(|(address, _)| address);
         let is_reachable_relay = |address: &&MirrorAddress| {
-            address.kind == MirrorKind::Relay && self.candidates[*address].failure_count == 0
+            let Candidate { failure_count, has_refused, .. } = self.candidates[*address];
+            address.kind == MirrorKind::Relay && (failure_count == 0 || has_refused)
         };
         ranked.filter(is_reachable_relay).cloned().collect()
     }
@@ -417,6 +427,17 @@ mod tests {
             add_candidate(placement, kind, address, round_trip_ms, |_| {})
         });
         assert_eq!(placement.select_best(&[], 10), expected);
+    }
+
+    #[test]
+    fn relay_that_has_refused_a_segment_is_reachable_until_it_fails() {
+        let placement = &mut Placement::new("own:1", &MirrorConfig::default());
+        let peer = add_candidate(placement, MirrorKind::Relay, "peer:1", 1, |_| {});
+        placement.record_refusal(&peer, Instant::now());
+        assert_eq!(placement.list_reachable_relays(), std::slice::from_ref(&peer));
+        assert_eq!(placement.select_best(&[], 1), []);
+        placement.record_failure(&peer, Instant::now());
+        assert_eq!(placement.list_reachable_relays(), []);
     }
 
     #[test]

@@ -142,7 +142,13 @@ impl MirrorSource {
                     start_count = count.saturating_sub(groups[index].len() + attempts.len());
                 }
                 Ok(Some((Err(error), address))) => {
-                    self.placement.lock().record_failure(&address, Instant::now());
+                    let (placement, now) = (&self.placement, Instant::now());
+                    match error {
+                        MirrorError::Unsuitable(_) | MirrorError::Refused(_) => {
+                            placement.lock().record_refusal(&address, now);
+                        }
+                        _ => placement.lock().record_failure(&address, now),
+                    }
                     errors.push(format!("{address}: {error}"));
                 }
                 Ok(None) => break,
