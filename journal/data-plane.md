@@ -10,6 +10,9 @@ The results against `ae6e30d` are in [steady state and peak rate](../docs/perfor
 
 The two commits are over half of the latency. The machine was 85% idle: 9% nodes, 3% other processes, 1.6% interrupts and 1.2% disk wait.
 
+Two runs of `e8bda796` had a p99 of 24.2 and 24.5 ms at 5,600 messages/s, and 2,922 and 2,802 messages per CPU-second. `734e60f8` had 22.0 to 22.7 ms and 2,943 to 3,033.
+The two were not run alternately, so a regression is possible but not shown.
+
 ## What each step gained
 
 | Step | Result |

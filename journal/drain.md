@@ -104,6 +104,8 @@ start is slow, and the workload's 30 s may not suffice. Its criteria have not be
 A whole run, at a load average of 65, moved 39,548 of 40,000 accounts in its 30 s: under 800 in the first 5 s, and about 1,850 a second from the eleventh. Bystanders' p99 was 291 ms.
 The most distant moves took about 2.8 s, twice the estimate. So a window that tripled with each move needed 9 s to open, and its maximum of 512 carried 180 accounts a second.
 A destination's first moves now open its whole window, of up to 1,024. That change has only been tested in the scheduler.
+One run of `e8bda796` on an idle 32-core machine gave no verdict: its time limit ended it 140 s into the audit. The audit waits 240 s for a relay that does not answer, so accounts
+probably remained on the destroyed relay. That is inferred.
 
 The price: up to 4,096 accounts of a partition, instead of 256, can be fenced when the directory fails.
 

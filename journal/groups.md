@@ -143,9 +143,10 @@ would have written to a removed member first. An admin that merges a concurrent 
 
 ## Measured
 
-600 bytes to 1,000 members upload 65,314 bytes, against a requirement of 70,000: 54 bytes for each copy, 8 of its part, 2 of signatures, and the body once. With a debug build and
-1,000 clients in one process, on a shared machine with a load average of 80 to 300, all members had decrypted it after a median of 1.3 s and 1.7 s in two runs (worst 2.9 s). The required 500 ms on an
-idle machine is neither shown nor refuted, and no profile says where the time goes.
+600 bytes to 1,000 members upload 65,314 bytes, against a requirement of 70,000: 54 bytes for each copy, 8 of its part, 2 of signatures, and the body once. On a machine with a load
+average of 200 to 300 and a debug build, all members had decrypted it after 1.3 s (worst 2.9 s), which says nothing about the required 500 ms on an idle one.
+One run of `e8bda796` on an idle 32-core machine took 390 ms (worst of 20: 418). Messages with new keys miss it: 1.8 s for the first, and 541 ms after a removal.
+One run of `limits/active_group.toml` failed without a violation: p99 was 103 ms at 5 messages/s and 139 ms at 20, against 100, and deliveries stalled twice at 30. It was not profiled.
 
 Each of six rules for keys was disabled in turn, and failed exactly one test of `outbox/group_tests.rs`: rotation at a removal, rotation at a revocation, no chain body after a later
 addition, giving out only the run's own chain, advancing after each message, and binding a chain to its group.

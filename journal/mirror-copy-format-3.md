@@ -56,11 +56,11 @@ Without any one of its 8 conditions it has a counterexample. It does not model t
   It cannot assert that the copy is larger than the volume, because a new image shrinks the copy to about the store: more mail gave 872 MiB, and 702 a few seconds later.
 - Missing pages counted as free space, so the replay and new messages could take their room, and the copy would then retry for ever. They are now subtracted, and deferred only if the image, the log and the reserve fit.
 - A start removes a partial store before it has asked a mirror, so commits made during the restore depend on their mirror alone. This is open. Keeping the files would double the space that a restart needs, and no start can open them without the bitmap of their pages.
-- The first build read levels 0 and 1 before it served, so that a checkpoint could always be compacted, and we took those for small. After a bulk load they had 3.7 of 10.3 GB. Their merges now wait for the pages; that build is not measured.
+- The first build read levels 0 and 1 before it served, so that a checkpoint could always be compacted, and we took those for small. After a bulk load they had 3.7 of 10.3 GB. Their merges now wait for the pages.
 
 ## Measurements
 
-[docs/performance/mirrors.md](../docs/performance/mirrors.md#backfill-and-restore) has the three runs of `72bcae40`. Where the time went, from the relay's restart:
+[docs/performance/mirrors.md](../docs/performance/mirrors.md#backfill-and-restore) has the current figures. Where the time went at `72bcae40`, from the relay's restart:
 
 | Store | Seal and plan | Required pages and replay | Until half of the deliveries resume | Until 99% | Background copy |
 |---|---|---|---|---|---|
@@ -69,6 +69,9 @@ Without any one of its 8 conditions it has a counterexample. It does not model t
 
 A kill without the loss of the disk, in the first run, took 3.4 s for half and 4.8 s for 99%. So most of the remaining time is the devices' backoff and the backlog of the outage; it was not profiled.
 In the second run, p99 was 5.5 s from 14 to 54 s after the restart, against a requirement of 1 s.
+
+At `e8bda796`, in one run each, the relay served 1.0 and 1.3 s after its restart, and 99% resumed after 7.3 and 9.4 s. The second run's p99 during the copy fell to 117 ms.
+It still fails its criterion by 1.5 s: the fault ended after 3 s instead of 1. A kill without the loss of the disk took 6.6 s for 99%, counted from the kill.
 
 **The price.** Images added 0.6 to 0.9 times the log's bytes (the log is taken as 2.2 KB), where parts had added at most a fifth. That bound needed a log of up to six times the store, which is what a restore had to replay, so both cannot hold.
 In `vireo-compare`, the mirror's thread on the bottleneck relay took 0.29 cores instead of 0.15 (one run); the source's CPU time was not measured by itself. Two ways to lower the bytes are untried: leave the bodies in the log, as the first design did, and send an image right after a compaction instead of before one.

@@ -60,3 +60,8 @@ Three things were serial: the leader waited for each group under 1 MiB, a follow
 | The same in a release build on an idle machine, one run | 105, against 144 for `ae6e30d`; the minimum is 80 |
 
 The second row gained nothing: the group after a large one has only 4 ms of commits, so every other group was small. `small/slow_replicas.toml` cuts the power of the leader, and then of all nodes, while syncs overlap.
+
+## On an idle machine
+
+One run of `limits/slow_syncs.toml` at `e8bda796`, with 0.8% CPU steal, failed without a violation. p50 at low load was 31.5 ms (limit 35), and p99 at 8,000 messages/s 103.6 ms (limit 100).
+The worst second of the first five already had a p99 of 86 ms, so load explains little of the tail.
