@@ -103,3 +103,14 @@ had no answer at the end of the drain; its cause is unknown.
 
 **Question.** Do fewer commit groups lower the small relays' CPU time and disk writes at full size, what do images add, and does the run pass with its largest
 relays on the machines with the least steal?
+
+**No answer.** One run of `a30cdc77` produced no report. It was stopped 4.5 minutes into its audit, after 255 core-hours, so no invariant was checked.
+
+- A test of 15 s with frequent wake-ups found up to 35% steal, and the largest relays got the machines with the least. Relay 0's had 0.1% then, and 62% of its core time at the end, when the relay got
+  1.4 cores. So steal follows the load of the whole cluster, and no test before the run predicts it. The next run should leave the relays' machines more slack, or move a relay after a minute of real load.
+- Registration took 713 s instead of 406. The leader's machine had 1,380 s of steal beside 2,930 s in user mode.
+- Four other machines retransmitted 1.3 to 5.8 million segments each; in the previous run, none had over 0.3 million. The relays logged 145 episodes of congestion, all of which had ended 10 s after the load.
+  There were 310 mirror switches during the load, against 68. Whether steal or the images' additional bytes caused that is unknown.
+- **A starved relay adds load to itself.** Of relay 0's 2.76 million transmissions, 1.63 million were repetitions after 465,000 flow timeouts. It received 485,000 repeated deliveries beside
+  1.02 million new ones. In the previous run, repetitions were 10% of its transmissions. The likely cause is that a flow's timeout runs while its verdict waits in the relay's own queue.
+- A drain ends after 120 s, but the audit then waits for a relay that is slow and still answers. It needs a deadline, and the report should be written without it.
