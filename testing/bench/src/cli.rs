@@ -168,6 +168,9 @@ pub struct ShardArguments {
     /// The --shard-count of the run
     #[arg(long)]
     pub shard_count: NonZeroUsize,
+    /// The accounts that one step of the audit has not read in this time count as unreadable
+    #[arg(long, value_name = "SECONDS", default_value_t = 3600)]
+    pub audit_step_timeout_s: u64,
     /// Write this shard's client operations and results to FILE as JSON Lines
     #[arg(long, value_name = "FILE")]
     pub history: Option<PathBuf>,

@@ -34,13 +34,19 @@ const SESSION_CONCURRENCY: usize = 768;
 /// Status queries in flight on one connection.
 const STATUS_BATCH_LENGTH: usize = 256;
 
-/// Runs the audit together with the other shards, and returns the complete records.
-pub async fn run_audit(driver: &Arc<Driver>, exchange: &mut Exchange) -> Result<Records> {
+/// Runs the audit together with the other shards, and returns the complete records. The accounts
+/// that a step has not reached after `step_timeout` count as unreadable.
+pub async fn run_audit(
+    driver: &Arc<Driver>,
+    exchange: &mut Exchange,
+    step_timeout: Duration,
+) -> Result<Records> {
     let schedule = &driver.schedule;
     let own_moves = driver.records.lock().moves.clone();
     let audit = Audit {
         driver,
         environment: Environment::new(schedule, &own_moves),
+        step_timeout,
         failed_relays: Mutex::default(),
         silent_since: Mutex::default(),
     };
@@ -90,6 +96,7 @@ pub async fn run_audit(driver: &Arc<Driver>, exchange: &mut Exchange) -> Result<
 struct Audit<'a> {
     driver: &'a Arc<Driver>,
     environment: Environment<'a>,
+    step_timeout: Duration,
     failed_relays: Mutex<FxHashSet<usize>>,
     /// By relay, the start of the oldest batch since its last answer. After `REQUEST_TIMEOUT`, its
     /// batches are skipped, and one request of a single device decides whether it has failed.
@@ -118,7 +125,11 @@ impl Audit<'_> {
             batches.extend(devices.chunks(DEVICES_PER_CONNECTION).map(|batch| (home, batch)));
         }
         interleave_relays(&mut batches);
-        let reads = stream::iter(batches).map(|(home, batch)| self.read_batch(home, batch));
+        let deadline = Instant::now() + self.step_timeout;
+        let reads = stream::iter(batches).map(async |(home, batch)| {
+            let read = timeout_at(deadline, self.read_batch(home, batch));
+            read.await.unwrap_or_else(|_| batch.to_vec())
+        });
         individual
             .extend(reads.buffer_unordered(get_device_concurrency(self.driver)).concat().await);
         self.visit_accounts(individual, async |_, device| self.read_timeline(device).await).await;
@@ -263,10 +274,13 @@ impl Audit<'_> {
     ) {
         items.retain(|&(account, _)| !self.environment.is_destroyed(account));
         interleave_relays(&mut items);
+        let deadline = Instant::now() + self.step_timeout;
         let visit_item = async |(account, item)| {
             let home = self.environment.get_home(account, Time::MAX);
             if !self.failed_relays.lock().contains(&home) {
-                let Err(error) = visit(account, item).await else { return };
+                let result = timeout_at(deadline, visit(account, item)).await;
+                let result = result.context("--audit-step-timeout-s has passed").flatten();
+                let Err(error) = result else { return };
                 self.failed_relays.lock().insert(home);
                 self.driver.records.lock().add_failure(format!("audit of relay {home}: {error}"));
             }

@@ -16,6 +16,7 @@ mod signatures;
 mod tag_keys;
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use anyhow::Result;
 use driver::Driver;
@@ -63,7 +64,8 @@ pub async fn run_shard(arguments: &ShardArguments) -> Result<()> {
     };
     driver.end_drain(drain_end);
 
-    let records = audit::run_audit(&driver, &mut exchange).await?;
+    let step_timeout = Duration::from_secs(arguments.audit_step_timeout_s);
+    let records = audit::run_audit(&driver, &mut exchange, step_timeout).await?;
     if let Some(path) = &arguments.history {
         history::write_history(path, &driver.schedule, &records)?;
     }
