@@ -3,13 +3,13 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use tokio::time::{Instant, sleep, sleep_until, timeout};
 use vireo_protocol::{
     AccountId, DeviceId, DeviceList, ErrorCode, KeyQuery, Prekey, Signed, Timestamp,
 };
 
 use crate::context::Context;
 use crate::outages::{Outage, compute_outage_delay};
+use crate::platform::time::{Instant, sleep, sleep_until, timeout};
 use crate::profile::outbox::RowId;
 use crate::{Error, Result};
 

@@ -51,6 +51,8 @@ mod outcomes;
 mod pages;
 mod payload;
 mod peer;
+#[doc(hidden)]
+pub mod platform;
 mod priority_semaphore;
 mod profile;
 mod reader;

@@ -6,8 +6,9 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use tokio::sync::OwnedMutexGuard;
-use tokio::time::{Instant, sleep, timeout};
 use tokio_util::sync::CancellationToken;
+
+use crate::platform::time::{Instant, sleep, timeout};
 
 /// Returns the delay before the next attempt, once the attempts have failed for `duration`. It
 /// lengthens the outage by at most an eighth.

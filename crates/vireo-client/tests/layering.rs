@@ -9,7 +9,7 @@ use syn::{ImplItem, Item};
 
 /// From the lowest to the highest. `docs/architecture.md` describes the layers.
 const MODULES: &str = "
-    error group_id message_id entry draft peer device_list priority_semaphore outages payload
+    platform error group_id message_id entry draft peer device_list priority_semaphore outages payload
     profile crypto
     copies omitted_copies device_changes home_changes settings_record conversations repair groups reader approvals
     session options discovery context

@@ -7,6 +7,7 @@ use vireo_protocol::{
 
 use super::IncompleteProfile;
 use crate::discovery::{discover_destination, discover_federation, report_retries, verify_route};
+use crate::platform::time::timeout;
 use crate::profile::properties::Location;
 use crate::session::RelayUrl;
 use crate::{Client, ClientOptions, Error, ProgressCallback, Result};
@@ -39,7 +40,7 @@ impl Client {
             std::pin::pin!(Self::create(options.clone(), relay_url, invite, &record_progress));
         // Creating a profile takes about 20 round trips, so it can be slow without any failure.
         for _ in 0..2 {
-            match tokio::time::timeout(REGISTRATION_TIMEOUT, &mut creation).await {
+            match timeout(REGISTRATION_TIMEOUT, &mut creation).await {
                 // Another process has created it meanwhile.
                 Ok(Err(Error::AccountExists(_))) => return Self::open(options).await,
                 Ok(result) => return result,

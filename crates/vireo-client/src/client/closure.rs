@@ -2,8 +2,7 @@
 
 use std::time::Duration;
 
-use tokio::time::{Instant, sleep};
-
+use crate::platform::time::{Instant, sleep};
 use crate::profile::sql::Statements;
 use crate::repair::Repairs;
 use crate::repair::requester::list_senders;

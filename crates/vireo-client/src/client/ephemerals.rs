@@ -6,12 +6,12 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures_util::future::join_all;
 use tokio::sync::broadcast::{self, error::RecvError};
-use tokio::time::{Instant, timeout};
 use vireo_protocol::limits::MAX_CLOCK_SKEW;
 use vireo_protocol::{AccountId, ApiError, Device, DeviceId, Digest, Ephemeral, ErrorCode, Signed};
 
 use crate::crypto::ephemerals::{open_ephemeral, seal_ephemeral};
 use crate::key_fetch::fetch_device_list;
+use crate::platform::time::{Instant, timeout};
 use crate::profile::device_lists::{load_active_devices, store_device_list};
 use crate::profile::groups::{GroupStatus, GroupSummary, Member, list_audience};
 use crate::{Client, ConversationId, Error, GroupId, Result};

@@ -2,13 +2,13 @@
 
 use std::time::Duration;
 
-use tokio::time::{Instant, sleep};
 use vireo_protocol::{AccountId, MessageKey, MessageStatus};
 
 use crate::groups::Groups;
 use crate::groups::listing::{list_groups, load_group};
 use crate::groups::operations::Operation;
 use crate::payload::repetition_keys::is_group_key;
+use crate::platform::time::{Instant, sleep};
 use crate::profile::deliveries::GroupMessage;
 use crate::profile::parent_rows::queue_child_rows;
 use crate::profile::sent::{load_record, load_status};

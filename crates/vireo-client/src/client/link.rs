@@ -1,6 +1,5 @@
 //! Linking a device: the new device shows a code, and a device with the account key approves it.
 
-use tokio::time::{Instant, timeout_at};
 use vireo_protocol::{
     AccountId, AccountInfo, ApiError, Cursor, ErrorCode, Event, Message, RouteRank, TimelineEntry,
     decode,
@@ -17,6 +16,7 @@ use crate::pages::PageReader;
 use crate::pages::positions::Item;
 use crate::payload::{Payload, Purpose};
 use crate::peer::Recipient;
+use crate::platform::time::{Instant, timeout_at};
 use crate::profile::device_lists::{load_own_device_list, store_device_list};
 use crate::profile::history::{load_cursor, store_cursor};
 use crate::profile::properties::{Location, Property};

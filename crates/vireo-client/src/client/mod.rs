@@ -26,7 +26,6 @@ use quick_cache::sync::Cache;
 use rusqlite::Connection;
 use serde::{Deserialize, Serialize};
 use tokio::sync::{Mutex, Notify, RwLock, mpsc, watch};
-use tokio::task::JoinSet;
 use vireo_protocol::{AccountId, DeviceId, DeviceList, MessageKey, SecretKey, Signed};
 
 use crate::context::outcomes::Outcomes;
@@ -39,6 +38,8 @@ use crate::inbox::Inbox;
 use crate::key_fetch::MAX_CONCURRENT_QUERIES;
 use crate::maintenance::tag_keys::load_tag_keys;
 use crate::outbox::{EnqueueRequest, run_outbox};
+use crate::platform::task::JoinSet;
+use crate::platform::time::StdInstant;
 use crate::priority_semaphore::PrioritySemaphore;
 use crate::profile::Profile;
 use crate::profile::deliveries::has_queued_group_messages;
@@ -95,7 +96,7 @@ impl Client {
 
     /// Returns when a slow upload or download last progressed, so that a caller's own timeout need
     /// not cancel it.
-    pub fn transfer_progressed_at(&self) -> Option<std::time::Instant> {
+    pub fn transfer_progressed_at(&self) -> Option<StdInstant> {
         let archive_time = self.context.federation.get_archive_progress_time();
         archive_time.max(self.context.session.state().borrow().transfer_progressed_at)
     }
@@ -118,7 +119,7 @@ impl Client {
             };
             // The next process repeats the work that fails.
             let timeout = context.federation.add_round_trips(CLOSE_TIMEOUT, CLOSE_ROUND_TRIP_COUNT);
-            let _ = tokio::time::timeout(timeout, finish_work).await;
+            let _ = crate::platform::time::timeout(timeout, finish_work).await;
         }
         // An empty request stores the results that the outbox holds.
         self.enqueue(Vec::new()).await?;

@@ -2,12 +2,12 @@
 
 use std::time::Duration;
 
-use tokio::time::{Instant, sleep};
 use vireo_protocol::{ErrorCode, MessageKey, MessageStatus};
 use vireo_reliability::Backoff;
 
 use crate::context::outcomes::Outcome;
 use crate::outages::compute_outage_delay;
+use crate::platform::time::{Instant, sleep};
 use crate::profile::sent::{load_status, qualify_failure};
 use crate::{Client, Result, SentStatus};
 

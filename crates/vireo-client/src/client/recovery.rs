@@ -3,7 +3,6 @@
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-use tokio::time::{sleep, timeout};
 use vireo_protocol::{
     AccountId, AccountSettings, ApiError, CommittedRoute, Cursor, Device, DeviceList, ErrorCode,
     InitialSettings, MoveOrRecover, Placement, RelayId, Route, RouteRank, SecretKey, call,
@@ -20,6 +19,7 @@ use crate::former_homes::Trigger;
 use crate::maintenance::devices::apply_revocation;
 use crate::maintenance::standby::fetch_standby_policy;
 use crate::payload::notice::HomeTime;
+use crate::platform::time::{sleep, timeout};
 use crate::profile::Profile;
 use crate::profile::device_lists::{
     load_device_list, load_own_device_list, load_revocations, remove_reinstated_devices,

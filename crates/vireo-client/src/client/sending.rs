@@ -10,6 +10,7 @@ use vireo_protocol::{AccountId, MessageKey, MessageStatus};
 
 use crate::outbox::EnqueueRequest;
 use crate::outbox::listing::{cancel_message, list_messages};
+use crate::platform::time::{Instant, sleep, timeout};
 use crate::profile::outbox::{RowId, find_last_queued_row, load_queued_row, load_result};
 use crate::{Client, Draft, Error, GroupId, MessageId, OutboxMessage, Result, draft};
 
@@ -123,7 +124,7 @@ impl Client {
             profile.read(move |database| load_queued_row(database, recipient, 0)).await?
             && row.id <= last_id
         {
-            tokio::time::sleep(RESULT_POLL_INTERVAL).await;
+            sleep(RESULT_POLL_INTERVAL).await;
         }
         Ok(())
     }
@@ -132,14 +133,14 @@ impl Client {
     pub(crate) async fn wait_for_row(&self, id: RowId) -> Result<draft::Saved> {
         let mut stored_results = self.context.stored_results.subscribe();
         self.context.outbox_wakeup.notify_one();
-        let started_at = tokio::time::Instant::now();
+        let started_at = Instant::now();
         loop {
             match self.context.profile.read(move |database| load_result(database, id)).await? {
                 Some(result) => return result,
                 None => {
                     // Another process may store the result.
                     let interval = RESULT_POLL_INTERVAL.min(started_at.elapsed() / 4);
-                    let _ = tokio::time::timeout(interval, stored_results.changed()).await;
+                    let _ = timeout(interval, stored_results.changed()).await;
                 }
             }
         }

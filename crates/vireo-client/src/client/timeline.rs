@@ -8,6 +8,7 @@ use vireo_protocol::{AccountRequest, Cursor};
 use crate::entry::START_CURSOR;
 use crate::former_homes::Trigger;
 use crate::inbox::Inbox;
+use crate::platform::time::timeout;
 use crate::profile::history::{delete_entries, delete_first_entries, load_cursor, load_entries};
 use crate::{Client, Entry, Error, Result};
 
@@ -68,7 +69,7 @@ impl Client {
         if let Some(row) = self.context.report_home_change(*info.route).await? {
             // A home that saves nothing must not prevent the read.
             let append = async { self.wait_for_outcome(self.wait_for_row(row).await?.key).await };
-            let _ = tokio::time::timeout(HOME_CHANGE_TIMEOUT, append).await;
+            let _ = timeout(HOME_CHANGE_TIMEOUT, append).await;
             self.context.profile.write(crate::home_changes::forget_notice_row).await?;
             info = self.context.fetch_account().await?;
         }

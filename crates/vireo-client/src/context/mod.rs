@@ -11,7 +11,6 @@ use std::sync::{Arc, OnceLock};
 
 use quick_cache::sync::Cache;
 use tokio::sync::{Mutex, Notify, RwLock, broadcast, watch};
-use tokio::time::Instant;
 use vireo_protocol::{AccountId, Cursor, Ephemeral, MessageKey, SecretKey, Signed};
 
 use self::outcomes::Outcomes;
@@ -19,6 +18,7 @@ use crate::crypto::ratchets::Run;
 use crate::crypto::sealer::Sender;
 use crate::outages::Outages;
 use crate::peer::Recipient;
+use crate::platform::time::Instant;
 use crate::priority_semaphore::PrioritySemaphore;
 use crate::profile::Profile;
 use crate::repair::forgotten_messages::LoggedResends;

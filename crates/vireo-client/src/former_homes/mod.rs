@@ -9,7 +9,6 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures_util::future::BoxFuture;
-use tokio::time::{Instant, sleep, timeout};
 use vireo_protocol::{Cursor, ErrorCode, Timestamp, Verify};
 use vireo_reliability::Backoff;
 
@@ -17,6 +16,7 @@ use crate::context::Context;
 use crate::pages::PageReader;
 use crate::pages::positions::Item;
 use crate::payload::notice::{Archive, Notice};
+use crate::platform::time::{Instant, sleep, timeout};
 use crate::profile::former_homes::{FormerHome, FormerHomes, record_archive, update_former_home};
 use crate::profile::history::load_cursor;
 use crate::profile::properties::Property;

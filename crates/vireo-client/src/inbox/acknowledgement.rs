@@ -7,11 +7,11 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tokio::sync::watch;
-use tokio::time::{Instant, sleep};
 use vireo_protocol::Cursor;
 
 use crate::Result;
 use crate::context::Context;
+use crate::platform::time::{Instant, sleep};
 use crate::profile::outbox::has_unsaved_replies;
 use crate::profile::sql::Statements;
 

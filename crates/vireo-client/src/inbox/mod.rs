@@ -11,8 +11,6 @@ use futures_util::{StreamExt, TryFutureExt, stream};
 use rusqlite::Connection;
 use serde::{Deserialize, Serialize};
 use tokio::sync::watch;
-use tokio::time::Instant;
-use tokio_util::task::AbortOnDropHandle;
 use vireo_protocol::{Cursor, TimelineEntry, Timestamp};
 
 use crate::context::Context;
@@ -23,6 +21,8 @@ use crate::former_homes::Trigger;
 use crate::pages::capacity::take_storable_items;
 use crate::pages::positions::{Item, check_positions, verify_signatures};
 use crate::peer::Recipient;
+use crate::platform::task::{AbortOnDropHandle, spawn};
+use crate::platform::time::{Instant, sleep};
 use crate::profile::attributes::delete_obsolete_attributes;
 use crate::profile::former_homes::report_unread_archives;
 use crate::profile::groups::delete_obsolete_group_rows;
@@ -45,16 +45,16 @@ pub(crate) struct Inbox {
 impl Inbox {
     pub fn start(context: Arc<Context>) -> Self {
         let (sender, progress) = watch::channel(None);
-        let reviews = tokio::spawn(context.clone().run_repair_reviews());
-        let resends = tokio::spawn(context.clone().run_resends());
-        let archives = tokio::spawn(context.clone().run_former_home_reads());
+        let reviews = spawn(context.clone().run_repair_reviews());
+        let resends = spawn(context.clone().run_resends());
+        let archives = spawn(context.clone().run_former_home_reads());
         context.review.is_inbox_started.store(true, Ordering::Relaxed);
         let (stored_sender, stored) = watch::channel(START_CURSOR);
-        let acknowledgements = tokio::spawn(context.clone().run_acknowledgements(stored));
-        let task = tokio::spawn(async move {
+        let acknowledgements = spawn(context.clone().run_acknowledgements(stored));
+        let task = spawn(async move {
             while let Err(error) = receive_entries(&context, &sender, &stored_sender).await {
                 sender.send_replace(Some(Err(error)));
-                tokio::time::sleep(RESTART_DELAY).await;
+                sleep(RESTART_DELAY).await;
             }
         });
         Self {

@@ -11,6 +11,7 @@ use crate::crypto::identity_keys::replace_identity_key;
 use crate::device_changes::{queue_missed_changes, report_own_change};
 use crate::device_list::{MAX_REVOKED_DEVICES, compute_first_version, list_active_ids};
 use crate::discovery::verify_account;
+use crate::platform::time::timeout;
 use crate::profile::device_lists::{load_revocations, remove_reinstated_devices};
 use crate::session::{CONNECTION_ROUND_TRIP_COUNT, DeviceSession, Federation};
 use crate::{Error, Result};
@@ -62,7 +63,7 @@ impl Context {
             let duration = self
                 .federation
                 .add_round_trips(KEY_RECORD_TIMEOUT, CONNECTION_ROUND_TRIP_COUNT + 1);
-            drop(tokio::time::timeout(duration, self.record_devices()).await);
+            drop(timeout(duration, self.record_devices()).await);
         }
         Ok(())
     }

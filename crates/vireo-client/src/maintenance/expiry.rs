@@ -3,12 +3,12 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use tokio::time::{sleep, timeout};
 use vireo_protocol::Timestamp;
 
 use crate::Result;
 use crate::context::Context;
 use crate::conversations::expiry::{erase_expired_messages, load_next_expiry};
+use crate::platform::time::{sleep, timeout};
 
 impl Context {
     /// Polls, because other processes store messages too.

@@ -15,7 +15,6 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-use tokio::time::{interval, timeout};
 use vireo_protocol::{AccountInfo, AccountRequest, Cursor};
 
 use crate::Result;
@@ -25,6 +24,7 @@ use crate::crypto::fallback::{
 };
 use crate::crypto::prekey_retention::collect_one_time_keys;
 use crate::crypto::prekeys::{create_prekey_upload, raise_upload_sequence};
+use crate::platform::time::{interval, timeout};
 use crate::profile::outbox::delete_finished_rows;
 use crate::profile::properties::Property;
 

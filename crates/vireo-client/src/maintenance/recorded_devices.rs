@@ -4,12 +4,12 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-use tokio::time::Instant;
 use vireo_protocol::Timestamp;
 use vireo_protocol::directory::{RecordDeviceList, TypedRequest};
 
 use crate::context::Context;
 use crate::device_list::compute_incarnation;
+use crate::platform::time::{Instant, sleep};
 use crate::profile::device_lists::{load_own_device_list, store_device_list};
 use crate::profile::properties::Property;
 use crate::{Error, Result};
@@ -92,7 +92,7 @@ impl Context {
             if let Err(error) = self.record_devices_within(retry_duration).await {
                 tracing::debug!(%error, "cannot record the device list at the directory");
             }
-            tokio::time::sleep(RETRY_INTERVAL).await;
+            sleep(RETRY_INTERVAL).await;
         }
     }
 }

@@ -11,6 +11,7 @@ use crate::context::Context;
 use crate::context::record_exchange::RecordExchange;
 use crate::context::settings_fetch::read_home_time;
 use crate::payload::notice::HomeTime;
+use crate::platform::time::sleep;
 use crate::profile::device_lists::load_own_device_list;
 use crate::profile::properties::Property;
 use crate::profile::settings::StoredSettings;
@@ -46,7 +47,7 @@ impl Context {
             && let (_, delay) = self.load_retry_delay(MAX_RETRY_DELAY).await?
             && delay <= MIN_RETRY_DELAY
         {
-            tokio::time::sleep(delay).await;
+            sleep(delay).await;
             self.exchange_record(MIN_RETRY_DELAY, |_| ()).await?;
         }
         Ok(())

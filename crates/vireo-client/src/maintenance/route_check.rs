@@ -11,6 +11,7 @@ use vireo_protocol::{ApiError, Timestamp};
 
 use crate::Result;
 use crate::context::Context;
+use crate::platform::time::sleep;
 use crate::profile::properties::{Location, Property};
 
 /// The times of the last checks, which all processes of a profile share.
@@ -46,7 +47,7 @@ impl Context {
             if let Err(error) = self.check_route_if_due().await {
                 tracing::debug!(%error, "cannot check the route at the directory");
             }
-            tokio::time::sleep(POLL_INTERVAL).await;
+            sleep(POLL_INTERVAL).await;
         }
     }
 

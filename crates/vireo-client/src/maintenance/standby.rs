@@ -2,11 +2,11 @@
 
 use std::time::Duration;
 
-use tokio::time::timeout;
 use vireo_protocol::{AccountId, AccountRequest, Route, Signed, StandbyPolicy, StandbyPreferences};
 
 use super::recorded_settings::MAX_CALL_RETRY_DELAY;
 use crate::context::Context;
+use crate::platform::time::timeout;
 use crate::profile::Profile;
 use crate::profile::properties::Property;
 use crate::session::{DeviceSession, Federation};

@@ -9,6 +9,7 @@ use vireo_protocol::DeviceId;
 
 use crate::Result;
 use crate::context::Context;
+use crate::platform::time::sleep;
 use crate::profile::properties::Property;
 use crate::session::{TagKeyCache, TagKeys};
 
@@ -22,7 +23,7 @@ impl Context {
     pub async fn run_tag_key_storage(self: Arc<Self>) {
         loop {
             self.tag_keys.wait_for_change().await;
-            tokio::time::sleep(STORE_DELAY).await;
+            sleep(STORE_DELAY).await;
             self.store_tag_keys().await;
         }
     }

@@ -11,6 +11,7 @@ use vireo_protocol::{AccountId, Cursor, Event, ExpiryReason, MessageKey};
 
 use crate::context::Context;
 use crate::payload::notice::Archive;
+use crate::platform::time::timeout;
 use crate::profile::former_homes::list_unread_archives;
 use crate::profile::outbox::RowId;
 use crate::profile::properties::Property;
@@ -92,7 +93,7 @@ pub(super) async fn search_archives(context: &Context, keys: HashSet<MessageKey>
     };
     let duration =
         context.federation.add_round_trips(SEARCH_TIMEOUT, CONNECTION_ROUND_TRIP_COUNT + 2);
-    drop(tokio::time::timeout(duration, search).await);
+    drop(timeout(duration, search).await);
 }
 
 async fn search_archive(

@@ -27,8 +27,6 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use tokio::sync::{mpsc, oneshot};
-use tokio::task::JoinSet;
-use tokio::time::{Instant, sleep_until, timeout};
 use vireo_protocol::{
     AccountId, CommittedRoute, Cursor, DeviceList, Message, MessageKey, Signed, Timestamp,
 };
@@ -45,6 +43,8 @@ use crate::draft::Saved;
 use crate::entry::START_CURSOR;
 use crate::key_fetch::{FetchedKeys, KeyFetch, fetch_keys};
 use crate::message_id::HeaderId;
+use crate::platform::task::JoinSet;
+use crate::platform::time::{Instant, sleep_until, timeout};
 use crate::profile::device_lists::store_device_list;
 use crate::profile::outbox::{RowId, SubmitResult};
 use crate::profile::sent::Anchor;

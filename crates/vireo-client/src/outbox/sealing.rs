@@ -1,7 +1,7 @@
 //! Selects the queued rows to seal, and the devices and sessions for each.
 
 use std::collections::{HashMap, HashSet};
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use rand::seq::SliceRandom;
 use rusqlite::Connection;
@@ -22,6 +22,7 @@ use crate::message_id::HeaderId;
 use crate::payload::attributes::Attributes;
 use crate::payload::{Extension, Purpose};
 use crate::peer::Peer;
+use crate::platform::time::Instant;
 use crate::profile::addressees::{Addressees, record_addressees};
 use crate::profile::deliveries::{GroupMessage, convert_to_wire_id};
 use crate::profile::device_lists::{

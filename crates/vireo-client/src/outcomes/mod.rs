@@ -7,12 +7,12 @@ use std::time::Duration;
 
 use futures_util::future::join_all;
 use tokio::sync::mpsc;
-use tokio::time::timeout;
 use vireo_protocol::{AccountId, Cursor, ErrorCode, MessageKey, MessageStatus, Timestamp};
 
 use crate::context::Context;
 use crate::context::outcomes::Outcome;
 use crate::outages::compute_outage_delay;
+use crate::platform::time::timeout;
 use crate::profile::sent::list_pending_messages;
 use crate::{Error, Result};
 

@@ -5,13 +5,13 @@ pub(crate) mod positions;
 
 use std::time::Duration;
 
-use tokio::time::Instant;
 use vireo_protocol::limits::MAX_PAGE_ENTRIES;
 use vireo_protocol::{Cursor, ReadTimeline};
 
 use self::positions::{Item, check_positions};
 use crate::Result;
 use crate::context::Context;
+use crate::platform::time::Instant;
 use crate::session::Push;
 
 pub(crate) struct PageReader<'a> {

@@ -2,7 +2,7 @@
 
 use std::path::Path;
 use std::sync::atomic::Ordering;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use rusqlite::Connection;
 use rusqlite::backup::{Backup, StepResult};
@@ -12,6 +12,8 @@ use vireo_reliability::Backoff;
 use super::files::create_private_file;
 use super::properties::Property;
 use super::{BUSY_TIMEOUT, FORMAT_VERSION, Profile, open_connection, run_blocking};
+use crate::platform::task::spawn;
+use crate::platform::time::{Instant, sleep};
 use crate::{Error, Result};
 
 impl Profile {
@@ -49,14 +51,14 @@ impl Profile {
             // The deferred truncation repeats a failed attempt, and shrinks the file.
             let _ = self.try_truncation().await;
             if !self.is_truncation_scheduled.swap(true, Ordering::SeqCst) {
-                tokio::spawn(self.clone().run_deferred_truncation());
+                spawn(self.clone().run_deferred_truncation());
             }
         }
         Ok(value)
     }
 
     async fn run_deferred_truncation(self) {
-        tokio::time::sleep(TRUNCATION_INTERVAL).await;
+        sleep(TRUNCATION_INTERVAL).await;
         self.is_truncation_scheduled.store(false, Ordering::SeqCst);
         if let Err(error) = self.write(shrink_file).await.and(self.wait_for_empty_log().await) {
             tracing::warn!(%error, "cannot shrink the profile or empty its write-ahead log");
@@ -76,7 +78,7 @@ impl Profile {
             if self.try_truncation().await? {
                 return Ok(());
             }
-            tokio::time::sleep(TRUNCATION_BACKOFF.compute_delay(failure_count)).await;
+            sleep(TRUNCATION_BACKOFF.compute_delay(failure_count)).await;
             failure_count += 1;
         }
         Err(Error::Profile(format!(

@@ -45,6 +45,7 @@ use rusqlite::{Connection, TransactionBehavior};
 use tokio::sync::Mutex;
 
 use self::properties::{Identity, Property};
+use crate::platform::task::spawn_blocking;
 use crate::{Error, Result};
 
 #[derive(Clone)]
@@ -122,7 +123,7 @@ impl Profile {
 pub(crate) async fn run_blocking<T: Send + 'static>(
     operation: impl FnOnce() -> Result<T> + Send + 'static,
 ) -> Result<T> {
-    tokio::task::spawn_blocking(operation).await.map_err(|_| Error::Closed)?
+    spawn_blocking(operation).await.map_err(|_| Error::Closed)?
 }
 
 async fn run_transaction<T: Send + 'static>(

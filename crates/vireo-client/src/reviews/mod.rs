@@ -12,7 +12,6 @@ use std::time::Duration;
 
 use futures_util::future::try_join_all;
 use rusqlite::Connection;
-use tokio::time::{sleep, timeout};
 use vireo_protocol::limits::MAX_PREKEYS_PER_DEVICE;
 use vireo_protocol::{AccountId, AccountRequest, Cursor, KeyQuery};
 
@@ -20,6 +19,7 @@ use crate::Result;
 use crate::context::Context;
 use crate::crypto::prekeys::{SuspectPrekeys, create_prekey_upload, raise_upload_sequence};
 use crate::key_fetch::{KeyFetch, fetch_device_list, fetch_keys};
+use crate::platform::time::{sleep, timeout};
 use crate::profile::device_lists::{
     has_recent_refresh_failure, record_refresh_failure, store_device_list,
 };

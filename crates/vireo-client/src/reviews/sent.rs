@@ -4,7 +4,6 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures_util::{StreamExt, stream};
-use tokio::time::{sleep, timeout};
 use vireo_protocol::{AccountId, Cursor};
 use vireo_reliability::Backoff;
 
@@ -12,6 +11,7 @@ use crate::Result;
 use crate::context::Context;
 use crate::copies::confirm_early_copies;
 use crate::key_fetch::fetch_device_list;
+use crate::platform::time::{sleep, timeout};
 use crate::profile::scan_cursor::load_scan_start;
 use crate::profile::sql::{Encoded, Statements};
 use crate::repair::Repairs;

@@ -2,12 +2,12 @@
 
 use std::collections::VecDeque;
 
-use tokio::time::Instant;
 use vireo_protocol::Request;
 use vireo_reliability::PendingRequests;
 
 use super::connection::Reply;
 use crate::Error;
+use crate::platform::time::Instant;
 
 #[derive(Default)]
 pub(super) struct CallQueue {

@@ -1,12 +1,13 @@
 //! A connection without a login, shared by concurrent requests to one relay.
 
 use tokio::sync::{mpsc, oneshot};
-use tokio::time::Instant;
 use vireo_protocol::call::Call;
 use vireo_protocol::{ErrorCode, RelayId, Request, Response};
 use vireo_reliability::PendingRequests;
 
 use super::Federation;
+use crate::platform::task::spawn;
+use crate::platform::time::Instant;
 use crate::{Error, Result};
 
 pub(super) type Reply = oneshot::Sender<Result<Response>>;
@@ -19,7 +20,7 @@ pub(super) struct SharedConnection {
 impl SharedConnection {
     pub fn start(federation: Federation, relay: RelayId) -> Self {
         let (requests, receiver) = mpsc::channel(MAX_UNANSWERED_REQUESTS);
-        tokio::spawn(run_connections(federation, relay, receiver));
+        spawn(run_connections(federation, relay, receiver));
         Self { requests }
     }
 

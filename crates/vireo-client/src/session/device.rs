@@ -3,7 +3,6 @@
 use std::sync::Arc;
 
 use tokio::sync::{Notify, broadcast, mpsc, oneshot, watch};
-use tokio_util::task::AbortOnDropHandle;
 use vireo_protocol::call::{self, Call};
 use vireo_protocol::limits::MAX_CIPHERTEXT_BYTES;
 use vireo_protocol::{
@@ -19,6 +18,8 @@ use super::federation::create_timer;
 use super::login::Connector;
 use super::relay_clock::RelayClock;
 use super::{Federation, Saved, Submission, SubmitCallback};
+use crate::platform::task::{AbortOnDropHandle, spawn};
+use crate::platform::time::{BootInstant, StdInstant};
 use crate::{Error, Result};
 
 /// A device's identity and what it last knew.
@@ -80,7 +81,7 @@ pub struct SessionState {
     /// The last receipt from the home.
     pub receipt: Option<Signed<Receipt>>,
     /// When a part of a frame last arrived, here or at the home. A change wakes no receiver.
-    pub transfer_progressed_at: Option<std::time::Instant>,
+    pub transfer_progressed_at: Option<StdInstant>,
     pub(super) clock: Option<RelayClock>,
     /// The directory nodes that the home listed; empty before the first login.
     pub directory_addresses: Vec<String>,
@@ -98,12 +99,12 @@ impl SessionState {
     /// Returns the time on the home's clock, or `None` before the first login. It can lead that
     /// clock by one response time, and does not depend on the device's wall clock.
     pub fn get_relay_time(&self) -> Option<Timestamp> {
-        Some(self.clock?.get_time(boot_time::Instant::now()))
+        Some(self.clock?.get_time(BootInstant::now()))
     }
 
     /// Returns a time that the home's clock has certainly reached.
     pub(crate) fn get_min_relay_time(&self) -> Option<Timestamp> {
-        Some(self.clock?.get_lower_bound(boot_time::Instant::now()))
+        Some(self.clock?.get_lower_bound(BootInstant::now()))
     }
 }
 
@@ -161,7 +162,7 @@ impl DeviceSession {
         };
         let driver =
             Driver::new(connector, receiver, config.last_key, config.resolutions, config.tag_keys);
-        let _driver = AbortOnDropHandle::new(tokio::spawn(driver.run()));
+        let _driver = AbortOnDropHandle::new(spawn(driver.run()));
         Self { federation, commands, state, _driver }
     }
 

@@ -6,7 +6,6 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use quick_cache::sync::Cache;
-use tokio::time::timeout;
 use vireo_directory_client::{ClientOptions, DirectoryClient};
 use vireo_protocol::call::{self, Call};
 use vireo_protocol::directory::{
@@ -19,9 +18,10 @@ use vireo_protocol::{
 use vireo_reliability::{RoundTripEstimator, StallTimer};
 
 use super::connection::SharedConnection;
-use super::handshake::{MAX_CACHED_RELAYS, OnFollower, Urgency, race_attempts};
 use super::socket::{Hello, InitialTimer, ProgressTime, Socket};
+use super::transport::{MAX_CACHED_RELAYS, OnFollower, Urgency, race_attempts};
 use super::{RelayUrl, SessionOptions};
+use crate::platform::time::{BootInstant, StdInstant, timeout};
 use crate::{Error, Result};
 
 /// Options, relay descriptors and the directory connection. Cheap to clone.
@@ -107,7 +107,7 @@ impl Federation {
 
     /// Asks `relay`, in one attempt, for the time on its clock.
     pub async fn fetch_relay_time(&self, relay: RelayId) -> Result<Timestamp> {
-        Ok(self.connect(relay).await?.hello.clock.get_time(boot_time::Instant::now()))
+        Ok(self.connect(relay).await?.hello.clock.get_time(BootInstant::now()))
     }
 
     /// Gets the tag key for the device of `device_key` directly from `relay`, in one attempt.
@@ -296,7 +296,7 @@ impl Federation {
         Ok((NodeConnection { socket, hello }, index))
     }
 
-    pub(crate) fn get_archive_progress_time(&self) -> Option<std::time::Instant> {
+    pub(crate) fn get_archive_progress_time(&self) -> Option<StdInstant> {
         *self.0.archive_progress_time.lock()
     }
 

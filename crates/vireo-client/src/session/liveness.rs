@@ -3,9 +3,8 @@
 use std::ops::Range;
 use std::time::Duration;
 
-use tokio::time::Instant;
-
 use super::SessionOptions;
+use crate::platform::time::Instant;
 
 /// The times of one connection's last frame and ping.
 pub(super) struct Liveness {

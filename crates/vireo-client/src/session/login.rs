@@ -5,7 +5,6 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use tokio::sync::{Notify, watch};
-use tokio::time::{Instant, sleep, sleep_until, timeout};
 use vireo_protocol::limits::MAX_PAGE_ENTRIES;
 use vireo_protocol::{
     AccountId, AccountInfo, CommittedRoute, Cursor, ErrorCode, Login, ReadTimeline, Receipt,
@@ -14,13 +13,14 @@ use vireo_protocol::{
 use vireo_reliability::{Backoff, Jitter};
 
 use super::federation::NodeConnection;
-use super::handshake::Urgency;
 use super::options::{
     MAX_RETRY_DELAY, SHORT_OUTAGE_FAILURE_COUNT, extend_for_long_outage, get_retry_after,
 };
 use super::socket::InitialTimer;
 use super::subscription::parse_start;
+use super::transport::Urgency;
 use super::{Federation, RelayUrl, SessionState};
+use crate::platform::time::{Instant, sleep, sleep_until, timeout};
 use crate::{Error, Result};
 
 /// Connects one device, and publishes what it learns in the session's state.

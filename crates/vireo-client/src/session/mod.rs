@@ -10,7 +10,6 @@ mod device;
 mod driver;
 mod fair_queue;
 mod federation;
-mod handshake;
 mod liveness;
 mod login;
 mod notifications;
@@ -26,6 +25,7 @@ mod subscription;
 mod tag_keys;
 #[cfg(feature = "load-driver")]
 mod timeline_reader;
+mod transport;
 mod upload_window;
 
 pub use device::{DeviceConfig, DeviceSession, Push, SessionState};

@@ -1,7 +1,8 @@
 //! The requests that nobody waits for, which share a write with other frames.
 
-use tokio::time::Instant;
 use vireo_protocol::{AccountRequest, Cursor, MAX_NOTIFICATION_DELAY, Request};
+
+use crate::platform::time::Instant;
 
 pub(super) struct Notifications {
     /// Whether the home may delay its notifications.

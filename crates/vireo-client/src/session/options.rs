@@ -6,6 +6,7 @@ use std::time::Duration;
 use vireo_reliability::Backoff;
 use vireo_transport::ProxyRules;
 
+use crate::platform::time::sleep;
 use crate::{Error, Result};
 
 /// Network settings shared by the sessions of a [`Federation`](super::Federation).
@@ -71,7 +72,7 @@ impl SessionOptions {
                 }
                 result => return result,
             };
-            tokio::time::sleep(delay).await;
+            sleep(delay).await;
             failure_count = failure_count.saturating_add(1);
         }
     }

@@ -2,13 +2,13 @@
 
 use std::time::Duration;
 
-use tokio::time::{Instant, sleep};
 use vireo_protocol::{
     CommittedRoute, DeviceList, InitialState, Placement, PlacementStatus, RelayId, Route,
     SecretKey, call,
 };
 
 use super::Federation;
+use crate::platform::time::{Instant, sleep};
 use crate::{Error, Result};
 
 impl Federation {

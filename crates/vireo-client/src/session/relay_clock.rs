@@ -2,8 +2,9 @@
 
 use std::time::Duration;
 
-use boot_time::Instant;
 use vireo_protocol::Timestamp;
+
+use crate::platform::time::{BootInstant as Instant, get_min_elapsed};
 
 /// One reading of a relay's clock, advanced on a monotonic clock that includes suspend.
 ///
@@ -38,7 +39,7 @@ impl RelayClock {
 
     /// Returns a time that the relay's clock has certainly reached.
     pub fn get_lower_bound(&self, now: Instant) -> Timestamp {
-        let elapsed = (now - self.requested_at).saturating_sub(self.response_time);
+        let elapsed = get_min_elapsed(self.requested_at, now).saturating_sub(self.response_time);
         self.relay_time + (elapsed - elapsed / DRIFT_DIVISOR)
     }
 }

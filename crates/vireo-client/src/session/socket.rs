@@ -1,34 +1,29 @@
 //! One WebSocket to one node of a relay.
 
-use std::collections::VecDeque;
 use std::future::poll_fn;
 use std::io;
 use std::sync::Arc;
 use std::task::{Context, Poll, ready};
+use std::time::Duration;
 
-use futures_util::{SinkExt, StreamExt};
 use parking_lot::Mutex;
-use tokio::net::TcpStream;
-use tokio::time::{Duration, Instant, timeout_at};
-use tokio_tungstenite::tungstenite::{self, Message};
 use vireo_protocol::call::{Call, UnexpectedResponse};
 use vireo_protocol::{
     ClientFrame, NOTIFICATION_REQUEST_ID, Nonce, RelayFrame, RelayInfo, Request, decode, encode,
 };
 use vireo_reliability::StallTimer;
-use vireo_transport::Arrival;
 
-use super::handshake::{OnFollower, OpenedStream, Stream, Urgency, open_stream};
 use super::relay_clock::RelayClock;
+use super::transport::{
+    OnFollower, OpenedStream, PING_REQUEST_ID, Stream, StreamEvent, Urgency, open_stream,
+};
 use super::{RelayUrl, SessionOptions};
+use crate::platform::time::{BootInstant, Instant, StdInstant, timeout_at};
 use crate::{Error, Result};
 
 /// A connection that writes its queued requests while its owner waits for a frame.
 pub(super) struct Socket {
-    stream: Stream,
-    /// Bounded by the owner's window of unanswered requests.
-    unsent: VecDeque<Message>,
-    needs_flush: bool,
+    pub stream: Stream,
     last_request_id: u64,
     /// The owner runs it while it expects an answer, and the socket records the progress.
     pub timer: StallTimer<Instant>,
@@ -44,7 +39,7 @@ pub(super) struct Socket {
     pub progress_time: Option<ProgressTime>,
 }
 
-pub(super) type ProgressTime = Arc<Mutex<Option<std::time::Instant>>>;
+pub(super) type ProgressTime = Arc<Mutex<Option<StdInstant>>>;
 
 /// The stopped timer with which the next connection to a relay starts. It carries the round trips
 /// and expiries of the earlier ones.
@@ -105,8 +100,6 @@ impl Socket {
         *initial_timer.lock() = timer;
         let mut socket = Box::new(Self {
             stream,
-            unsent: VecDeque::new(),
-            needs_flush: false,
             last_request_id: 0,
             timer,
             initial_timer,
@@ -125,36 +118,31 @@ impl Socket {
         if let Some(expected) = url.relay.filter(|&expected| expected != relay) {
             return Err(Error::Unreachable(format!("{url} is relay {relay}, expected {expected}")));
         }
-        let clock = RelayClock::new(info.time, requested_at, boot_time::Instant::now())
+        let clock = RelayClock::new(info.time, requested_at, BootInstant::now())
             .ok_or_else(|| Error::Unreachable(format!("the time of {url} arrived too late")))?;
         Ok((socket, Hello { info, nonce, clock }))
-    }
-
-    pub fn get_tcp_stream(&self) -> &TcpStream {
-        self.stream.get_ref().get_ref().0.get_ref()
     }
 
     /// Queues `request` and returns its id.
     pub fn enqueue_request(&mut self, request: Request) -> u64 {
         self.last_request_id += 1;
         let frame = ClientFrame { request_id: self.last_request_id, request };
-        self.unsent.push_back(Message::binary(encode(&frame)));
+        self.stream.enqueue_frame(encode(&frame));
         self.last_request_id
     }
 
     /// Queues `request` so that its response may wait for another frame.
     pub fn enqueue_background_request(&mut self, request: Request) {
         let frame = ClientFrame { request_id: NOTIFICATION_REQUEST_ID, request };
-        self.unsent.push_back(Message::binary(encode(&frame)));
+        self.stream.enqueue_frame(encode(&frame));
     }
 
     pub fn has_unsent_frames(&self) -> bool {
-        !self.unsent.is_empty()
+        self.stream.has_unsent_frames()
     }
 
     pub fn enqueue_ping(&mut self) {
-        // The payload distinguishes its pong from a progress report, which is empty.
-        self.unsent.push_back(Message::Ping("ping".into()));
+        self.stream.enqueue_ping();
     }
 
     /// Sends `call` and waits for its response, discarding other frames.
@@ -201,20 +189,20 @@ impl Socket {
         is_reading: bool,
     ) -> Poll<Result<SocketEvent>> {
         // While reading, a write error is left to the read side, which first gets `Closing`.
-        if let (Poll::Ready(Err(error)), false) = (self.poll_write(context), is_reading) {
-            return Poll::Ready(Err(convert_socket_error(error)));
+        if let (Poll::Ready(Err(error)), false) = (self.stream.poll_write(context), is_reading) {
+            return Poll::Ready(Err(error));
         }
         if !is_reading {
             return Poll::Pending;
         }
-        let message = self.stream.poll_next_unpin(context);
-        let (tcp_stream, _) = self.stream.get_ref().get_ref();
-        let event = match ready!(tcp_stream.monitor().classify_poll(message)) {
-            Arrival::Partial => SocketEvent::Progress,
-            Arrival::Complete(message) => {
-                let message = message.unwrap_or(Err(tungstenite::Error::ConnectionClosed));
-                self.parse_message(message.map_err(convert_socket_error)?)?
-            }
+        let event = match ready!(self.stream.poll_event(context))? {
+            StreamEvent::Frame(bytes) => match self.parse_frame(&bytes)? {
+                RelayFrame::Response { request_id: PING_REQUEST_ID, .. } => SocketEvent::Pong,
+                frame => SocketEvent::Frame(frame),
+            },
+            StreamEvent::Progress => SocketEvent::Progress,
+            StreamEvent::Ping => SocketEvent::Ping,
+            StreamEvent::Pong => SocketEvent::Pong,
         };
         match event {
             SocketEvent::Frame(RelayFrame::Response { .. }) => self.record_response(),
@@ -235,41 +223,15 @@ impl Socket {
         }
     }
 
-    fn parse_message(&mut self, message: Message) -> Result<SocketEvent> {
-        match message {
-            Message::Binary(bytes) => match decode(&bytes) {
-                Ok(RelayFrame::Closing(error)) => {
-                    self.is_closed = true;
-                    Err(error.into())
-                }
-                Ok(frame) => Ok(SocketEvent::Frame(frame)),
-                Err(error) => Err(Error::RelayMisbehaved(error.to_string())),
-            },
-            Message::Ping(_) => Ok(SocketEvent::Ping),
-            Message::Pong(payload) if payload.is_empty() => Ok(SocketEvent::Progress),
-            Message::Pong(_) => Ok(SocketEvent::Pong),
-            Message::Close(_) => Err(convert_socket_error(tungstenite::Error::ConnectionClosed)),
-            _ => Err(Error::RelayMisbehaved("a frame is not binary".to_owned())),
+    fn parse_frame(&mut self, bytes: &[u8]) -> Result<RelayFrame> {
+        match decode(bytes) {
+            Ok(RelayFrame::Closing(error)) => {
+                self.is_closed = true;
+                Err(error.into())
+            }
+            result => result.map_err(|error| Error::RelayMisbehaved(error.to_string())),
         }
     }
-
-    fn poll_write(&mut self, context: &mut Context<'_>) -> Poll<tungstenite::Result<()>> {
-        while let Some(message) = self.unsent.front() {
-            ready!(self.stream.poll_ready_unpin(context))?;
-            self.stream.start_send_unpin(message.clone())?;
-            self.unsent.pop_front();
-            self.needs_flush = true;
-        }
-        if self.needs_flush {
-            ready!(self.stream.poll_flush_unpin(context))?;
-            self.needs_flush = false;
-        }
-        Poll::Ready(Ok(()))
-    }
-}
-
-fn convert_socket_error(error: tungstenite::Error) -> Error {
-    Error::Unreachable(format!("the connection to the relay failed: {error}"))
 }
 
 #[cfg(test)]

@@ -12,17 +12,16 @@ use std::time::Duration;
 
 use futures_util::future::{BoxFuture, FutureExt};
 use tokio::sync::watch;
-use tokio::time::{Instant, sleep_until, timeout};
 use vireo_protocol::ErrorCode;
 use vireo_reliability::Backoff;
-use vireo_transport::read_min_round_trip;
 
 use super::federation::NodeConnection;
-use super::handshake::probe_path;
 use super::login::Connector;
 use super::options::{extend_for_long_outage, get_retry_after};
 use super::socket::Socket;
+use super::transport::probe_path;
 use super::{RelayUrl, SessionOptions};
+use crate::platform::time::{Instant, sleep_until, timeout};
 use crate::{Error, Result};
 
 /// The search for a replacement. Dropping it abandons the search.
@@ -35,12 +34,12 @@ pub(super) struct Stall {
 
 impl Stall {
     pub fn start(connector: Arc<Connector>, socket: &Socket) -> Self {
-        let stream = socket.get_tcp_stream();
+        let stream = &socket.stream;
         let round_trip =
-            read_min_round_trip(stream).unwrap_or(Duration::MAX).min(socket.min_round_trip);
+            stream.get_min_round_trip().unwrap_or(Duration::MAX).min(socket.min_round_trip);
         let path = Path {
             url: socket.url.clone(),
-            local_address: stream.local_addr().ok().map(|address| address.ip()),
+            local_address: stream.get_local_address(),
             max_round_trip: 2 * round_trip + MAX_QUEUEING_DELAY,
         };
         let (is_urgent, urgency) = watch::channel(false);

@@ -1,13 +1,13 @@
 //! A subscription that resumes from its last forwarded entry.
 
 use tokio::sync::mpsc;
-use tokio::time::Instant;
 use vireo_protocol::call::UnexpectedResponse;
 use vireo_protocol::{Cursor, Request, Response, TimelineEntry};
 
 use super::Push;
 use super::socket::Socket;
 use crate::Result;
+use crate::platform::time::Instant;
 
 pub(super) struct Subscription {
     /// The last entry given to `sender`.

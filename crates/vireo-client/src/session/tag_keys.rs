@@ -12,11 +12,12 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::sync::Notify;
-use tokio::time::Instant;
 use vireo_protocol::{
     AccountId, EncryptedTagKey, FederationId, RelayId, Request, SecretKey, Submit, SubmitExtension,
     TagKey,
 };
+
+use crate::platform::time::Instant;
 
 /// One device's tag keys and its recipients' homes, which outlast its sessions. Clones share them.
 #[derive(Clone, Debug, Default)]

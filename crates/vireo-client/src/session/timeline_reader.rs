@@ -8,6 +8,7 @@ use vireo_protocol::{
 use super::Federation;
 use super::federation::NodeConnection;
 use crate::Result;
+use crate::platform::time::Instant;
 
 /// A connection to one relay on which devices log in one after another, which saves a process
 /// with many devices a TLS handshake for each. It neither retries nor follows redirects.
@@ -34,7 +35,7 @@ impl TimelineReader {
         let login = Login { relay, nonce: hello.nonce, account, device: device_key.to_id() };
         socket.enqueue_request(Request::Login(device_key.sign(self.federation.id(), login)));
         socket.enqueue_request(Request::Account(AccountRequest::ReadTimeline(read)));
-        socket.timer.start(tokio::time::Instant::now());
+        socket.timer.start(Instant::now());
         let mut receive_response = async || loop {
             if let RelayFrame::Response { result, .. } = socket.receive_frame().await? {
                 return result.map_err(crate::Error::from);

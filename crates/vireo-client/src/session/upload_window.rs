@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use tokio::time::Instant;
+use crate::platform::time::Instant;
 
 /// Keeps the link busy, and the queue in front of it short.
 ///

@@ -5,11 +5,11 @@ use std::time::Duration;
 
 use futures_util::future::{BoxFuture, OptionFuture};
 use tokio::sync::mpsc;
-use tokio::time::{Instant, sleep};
 use vireo_protocol::RelayFrame;
 
 use super::reconnection::TransferOutcome;
 use super::{CLOCK_REFRESH_INTERVAL, Driver};
+use crate::platform::time::{Instant, sleep};
 use crate::session::federation::NodeConnection;
 use crate::session::liveness::Liveness;
 use crate::session::socket::{Socket, SocketEvent};

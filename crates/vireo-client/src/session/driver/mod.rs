@@ -8,7 +8,6 @@ use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use tokio::sync::{broadcast, mpsc};
-use tokio::time::Instant;
 use vireo_protocol::call::UnexpectedResponse;
 use vireo_protocol::{
     AccountRequest, AccountResponse, CommittedRoute, Cursor, Ephemeral, ErrorCode, MessageKey,
@@ -26,6 +25,7 @@ use super::submit_queue::{Signer, SubmitQueue, Upload};
 use super::subscription::Subscription;
 use super::tag_keys::{TagKeyCache, Tagger};
 use super::{CopySubmission, Push, Submission, SubmitCallback};
+use crate::platform::time::{BootInstant, Instant};
 use crate::{Error, Result};
 
 pub(super) enum Command {
@@ -57,7 +57,7 @@ pub(super) struct Driver {
     notifications: Notifications,
     /// When to read the home's clock again, which bounds the drift of a long connection.
     clock_refresh_at: Instant,
-    unanswered_clock_request: Option<(u64, boot_time::Instant)>,
+    unanswered_clock_request: Option<(u64, BootInstant)>,
     is_reset_requested: bool,
     transfers: TransferOutcome,
 }
@@ -174,7 +174,7 @@ impl Driver {
         if self.clock_refresh_at <= now && self.unanswered_clock_request.is_none() {
             self.clock_refresh_at = now + CLOCK_REFRESH_INTERVAL;
             self.unanswered_clock_request =
-                Some((socket.enqueue_request(Request::GetTime), boot_time::Instant::now()));
+                Some((socket.enqueue_request(Request::GetTime), BootInstant::now()));
         }
     }
 
@@ -293,8 +293,8 @@ impl Driver {
         Ok(())
     }
 
-    fn refine_clock(&self, relay_time: Timestamp, requested_at: boot_time::Instant) {
-        let now = boot_time::Instant::now();
+    fn refine_clock(&self, relay_time: Timestamp, requested_at: BootInstant) {
+        let now = BootInstant::now();
         if let Some(reading) = RelayClock::new(relay_time, requested_at, now) {
             self.connector
                 .state

@@ -4,11 +4,11 @@ use std::time::Duration;
 
 use futures_util::future::{BoxFuture, FutureExt};
 use tokio::sync::watch;
-use tokio::time::Instant;
 use vireo_protocol::{ErrorCode, RouteRank};
 use vireo_reliability::{Backoff, Jitter};
 
 use super::Driver;
+use crate::platform::time::Instant;
 use crate::session::federation::NodeConnection;
 use crate::session::options::MAX_RETRY_DELAY;
 use crate::{Error, Result};

@@ -9,7 +9,6 @@ use std::collections::{BTreeMap, HashMap};
 use std::ops::Range;
 use std::time::Duration;
 
-use tokio::time::Instant;
 use vireo_protocol::{
     AccountId, FederationId, Message, MessageKey, SecretKey, Submit, SubmitMany, Timestamp,
 };
@@ -21,6 +20,7 @@ use super::fair_queue::{Class, FairQueue};
 use super::upload_window::{Transmission, UploadWindow};
 use super::{Submission, SubmitCallback};
 use crate::Error;
+use crate::platform::time::Instant;
 
 /// Who signs new submissions, and under which incarnation and clock.
 pub(super) struct Signer<'a> {

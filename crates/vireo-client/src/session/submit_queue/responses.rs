@@ -2,13 +2,13 @@
 
 use std::time::Duration;
 
-use tokio::time::Instant;
 use vireo_protocol::limits::MAX_CLOCK_SKEW;
 use vireo_protocol::{ErrorCode, Message, MessageStatus, Timestamp};
 
 use super::{SubmitQueue, WindowEntry};
 use crate::Result;
 use crate::draft::Saved;
+use crate::platform::time::Instant;
 use crate::session::SessionOptions;
 use crate::session::fair_queue::Class;
 use crate::session::upload_window::Transmission;

@@ -4,52 +4,31 @@ use std::io;
 use std::net::{IpAddr, SocketAddr};
 use std::pin::pin;
 use std::sync::{Arc, LazyLock};
+use std::time::Duration;
 
-use futures_util::future::{OptionFuture, select_ok};
+use futures_util::future::OptionFuture;
 use quick_cache::sync::Cache;
 use rustls::ClientConfig;
 use rustls::pki_types::ServerName;
 use tokio::net::{TcpSocket, TcpStream};
-use tokio::sync::watch;
-use tokio::time::{Duration, Instant, sleep, timeout};
 use tokio_rustls::TlsConnector;
-use tokio_rustls::client::TlsStream;
 use tokio_tungstenite::tungstenite::client::IntoClientRequest;
 use tokio_tungstenite::tungstenite::protocol::WebSocketConfig;
-use tokio_tungstenite::{WebSocketStream, client_async_with_config, tungstenite};
+use tokio_tungstenite::{client_async_with_config, tungstenite};
 use vireo_protocol::limits::MAX_FRAME_BYTES;
 use vireo_protocol::{LEADER_HEADER, RelayId, WAIT_FOR_LEADERSHIP_HEADER};
 use vireo_transport::{
     Arrival, ArrivalMonitor, MonitoredStream, Tunnel, accepts_any_key, build_device_client_config,
 };
 
-use super::{RelayUrl, SessionOptions};
-
-pub(super) type Stream = WebSocketStream<TlsStream<MonitoredStream<TcpStream>>>;
-
-/// What [`open_stream`] does at a node that is not its relay's leader.
-#[derive(Clone, Copy, PartialEq)]
-pub(super) enum OnFollower {
-    /// Waits for the node to win an election. The caller tries the other nodes meanwhile.
-    Wait,
-    /// Connects to the leader that the node names.
-    Redirect,
-}
-
-/// A WebSocket that has just been opened.
-pub(super) struct OpenedStream {
-    pub stream: Stream,
-    /// The duration of the TCP handshake, which a busy server does not extend.
-    pub connect_time: Duration,
-    /// When the upgrade was requested.
-    pub requested_at: boot_time::Instant,
-}
-
-/// Whether a request waits for a connection. `None` means that one does.
-pub(super) type Urgency = Option<watch::Receiver<bool>>;
+use super::{
+    MAX_CACHED_RELAYS, OnFollower, OpenedStream, Stream, Urgency, create_stall_error, race_attempts,
+};
+use crate::platform::time::{BootInstant, Instant, sleep, timeout};
+use crate::session::{RelayUrl, SessionOptions};
 
 /// Fails with `TimedOut` after `stall_timeout` in which no step completed and no byte arrived.
-pub(super) async fn open_stream(
+pub(in crate::session) async fn open_stream(
     url: &RelayUrl,
     options: &SessionOptions,
     on_follower: OnFollower,
@@ -94,10 +73,12 @@ pub(super) async fn open_stream(
     if on_follower == OnFollower::Wait {
         request.headers_mut().insert(WAIT_FOR_LEADERSHIP_HEADER, 1.into());
     }
-    let requested_at = boot_time::Instant::now();
+    let requested_at = BootInstant::now();
     let upgrade = Box::pin(client_async_with_config(request, stream, Some(config)));
     let error = match run_step(arrivals, stall_timeout, upgrade).await? {
-        Ok((stream, _)) => return Ok(OpenedStream { stream, connect_time, requested_at }),
+        Ok((stream, _)) => {
+            return Ok(OpenedStream { stream: Stream::new(stream), connect_time, requested_at });
+        }
         Err(error) => error,
     };
     match parse_leader_url(&error).filter(|_| on_follower == OnFollower::Redirect) {
@@ -111,7 +92,7 @@ pub(super) async fn open_stream(
 
 /// Opens and resets a TCP connection, which costs a fifth of the packets of a login. Returns the time
 /// that the former took, and its local address.
-pub(super) async fn probe_path(
+pub(in crate::session) async fn probe_path(
     url: &RelayUrl,
     options: &SessionOptions,
 ) -> io::Result<(Duration, IpAddr)> {
@@ -149,10 +130,6 @@ async fn run_step<T>(
     }
 }
 
-fn create_stall_error(stall_timeout: Duration) -> io::Error {
-    io::Error::new(io::ErrorKind::TimedOut, format!("it did not answer within {stall_timeout:.1?}"))
-}
-
 /// Returns the connection and the duration of its handshake.
 async fn connect_host(
     address: &str,
@@ -161,24 +138,6 @@ async fn connect_host(
     let targets = vireo_transport::NODE_RESOLVER.resolve_address(address).await?;
     let attempts = targets.into_iter().map(|address| connect_tcp(address, options));
     race_attempts(attempts.collect()).await.ok_or(io::ErrorKind::AddrNotAvailable)?
-}
-
-/// Starts `attempts` 100 ms apart and returns the first success or the last error, or `None` if
-/// there is no attempt.
-pub(super) async fn race_attempts<T, E>(
-    attempts: Vec<impl Future<Output = Result<T, E>>>,
-) -> Option<Result<T, E>> {
-    let mut staggered = Vec::new();
-    for (index, attempt) in (0..).zip(attempts) {
-        staggered.push(Box::pin(async move {
-            if index > 0 {
-                sleep(ATTEMPT_INTERVAL * index).await;
-            }
-            attempt.await
-        }));
-    }
-    staggered.first()?;
-    Some(select_ok(staggered).await.map(|(value, _)| value))
 }
 
 fn explain_tls_error(error: io::Error) -> io::Error {
@@ -217,7 +176,7 @@ async fn connect_tcp(
 
 /// Shares one configuration for each relay, so that its connections resume TLS sessions.
 fn get_tls_config(relay: Option<RelayId>) -> Arc<ClientConfig> {
-    type CachedConfig = (Arc<ClientConfig>, boot_time::Instant);
+    type CachedConfig = (Arc<ClientConfig>, BootInstant);
     static CONFIGS: LazyLock<Cache<Option<RelayId>, CachedConfig>> =
         LazyLock::new(|| Cache::new(MAX_CACHED_RELAYS));
     if let Some((config, created_at)) = CONFIGS.get(&relay)
@@ -226,15 +185,12 @@ fn get_tls_config(relay: Option<RelayId>) -> Arc<ClientConfig> {
         return config;
     }
     let config = Arc::new(build_device_client_config(relay.map(|relay| relay.0)));
-    CONFIGS.insert(relay, (config.clone(), boot_time::Instant::now()));
+    CONFIGS.insert(relay, (config.clone(), BootInstant::now()));
     config
 }
 
 /// Each resumption yields new tickets, so only this makes a client verify a certificate again.
 const MAX_RESUMPTION_PERIOD: Duration = Duration::from_hours(7 * 24);
-/// Maximum number of relays whose descriptor and TLS configuration are cached.
-pub(super) const MAX_CACHED_RELAYS: usize = 4096;
 const READ_BUFFER_BYTES: usize = 8 * 1024;
-const ATTEMPT_INTERVAL: Duration = Duration::from_millis(100);
 /// An unanswered `ClientHello` of this age, plus four round trips, waits for admission.
 const MIN_QUEUE_TIME: Duration = Duration::from_millis(500);

@@ -1,0 +1,4 @@
+//! The parts of Tokio's interface that the library uses, on the event loop of a worker.
+
+pub mod task;
+pub mod time;
