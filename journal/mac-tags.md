@@ -71,9 +71,14 @@ The probe's flow record was retired once the flow was empty, and that raised the
 | Accept no tag for an overdue key | Makes a safety rule depend on the clock, and the record is retired before that |
 | The sender's home remembers that it owes a `Cancel` | A new field in the flow row, which would have to outlive its keys and has no form in version 3 |
 | After a move, always wait for the deadline | A former home could block the flow for 7 days |
-| **After a move, expire it only before a later message** | Built. That message counts as transmitted, so its verdict or its `Cancel` raises a watermark, and no `Retire` is confirmed until then. |
+| After a move, expire it only before a later message | Built first. That message counts as transmitted, so its verdict or its `Cancel` raises a watermark, and no `Retire` is confirmed until then. |
 
-An invalid envelope that ends its flow blocks nothing while it waits. The cover is lost if the sender is recovered, or moves to `ae6e30d`, before that later message is resolved.
+That cover was lost if the sender was recovered, or moved to `ae6e30d`, before the later message was resolved: it was state at the sender for a rule of the recipient.
+
+**The first option was rejected too early, and is now built.** A former home's probe creates a record, but not a delivery, so the condition is `delivered_through` = 0. The former home cannot pass it with a
+valid lower key, because the floor has that. The cost falls only on an account that has answered a fence probe, which one row records. `ae6e30d` moves that row without knowing it, but does not write it, so an import from
+version 3 writes it too. The row is read only for a flow's first message, once the account has retired a record. The sender's cover is deleted, and the last envelope of a flow expires at once.
+The mutant `trust-tag-after-retirement` fails the model.
 
 ## A wrong guess in the library
 

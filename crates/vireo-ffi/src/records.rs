@@ -48,6 +48,7 @@ pub enum ExpiryReason {
     InvalidSignature,
     AccountSuspended,
     RecipientBlocked,
+    TimelineFull,
 }
 
 /// A message to send.

@@ -35,6 +35,24 @@ fn block_of_the_own_id_discards_no_message() {
 }
 
 #[test]
+fn repetition_of_a_block_yields_to_a_listed_change_also_after_a_move() {
+    let (mut pair, [_, listed, other]) = (RelayPair::new(), ACCOUNTS);
+    pair.send_request(ACCOUNT, 0, AccountRequest::SetBlocked { sender: listed, blocked: false });
+    assert!(pair.move_account(ACCOUNT, |_| {}));
+    for sender in [listed, other] {
+        pair.send_request(ACCOUNT, 0, AccountRequest::RepeatBlocked { sender, blocked: true });
+    }
+    let request = AccountRequest::GetSettings(SettingsQuery::default());
+    let Ok(AccountResponse::Settings(page)) = pair.nodes[1].read_account(ACCOUNT, request) else {
+        panic!("expected the settings");
+    };
+    assert_eq!(page.settings.unwrap().blocked_senders, [other].into());
+    let changes = vec![BlockChange { sender: listed, blocked: false, changed_at: START_TIME }];
+    let response = pair.nodes[1].read_account(ACCOUNT, AccountRequest::GetBlockChanges);
+    assert_eq!(response, Ok(AccountResponse::BlockChanges(changes)));
+}
+
+#[test]
 fn submit_needs_the_acknowledgement_of_only_one_device() {
     let mut pair =
         create_pair(|config| (config.max_timeline_bytes, config.max_outbox_bytes) = (256, 256));
@@ -87,13 +105,12 @@ fn discarded_sent_copy_is_not_reported_as_delivered() {
         pair.get_status(ACCOUNT, key)
     });
     assert_eq!(statuses[..2], [MessageStatus::Delivered; 2]);
-    assert_eq!(statuses[2..], [MessageStatus::Unknown; 3]);
+    assert_eq!(statuses[2..], [MessageStatus::Expired(ExpiryReason::TimelineFull); 3]);
     let entries = pair.read_timeline(ACCOUNT).entries;
-    assert!(matches!(entries[2..], [TimelineEntry { event: Event::Unknown { .. }, .. }]));
+    assert!(matches!(entries[2..], [TimelineEntry { event: Event::Expired { .. }, .. }]));
 }
 
 #[test]
-#[should_panic(expected = "known issue")]
 fn sent_copy_without_space_is_delivered_or_expired() {
     let mut pair = create_pair(|config| config.max_timeline_bytes = 800);
     let flow = FlowId { sender: ACCOUNT, device: create_device_id(0), recipient: ACCOUNT };
@@ -103,7 +120,7 @@ fn sent_copy_without_space_is_delivered_or_expired() {
         let submit = Submit::new(envelope, None, 1);
         pair.send_request(ACCOUNT, 0, AccountRequest::Submit(submit));
         let status = pair.get_status(ACCOUNT, key);
-        assert_ne!(status, MessageStatus::Unknown, "known issue: the copy is discarded");
+        assert_ne!(status, MessageStatus::Unknown, "the copy has no definite outcome");
     }
 }
 

@@ -112,7 +112,7 @@ fn refused_envelope_with_a_tag_moves_only_to_version_4_and_then_expires_before_t
 
 #[test]
 fn former_home_cannot_append_an_expired_envelope_after_the_flow_record_is_retired() {
-    for has_next_message in [false, true] {
+    for (has_next_message, is_recovered) in [(false, false), (true, false), (false, true)] {
         let ((mut pair, key), [sender, recipient, _]) = (queue_tagged_message(1), ACCOUNTS);
         let former_route = pair.get_route(sender);
         // The `Deliver` is delayed until the end.
@@ -133,7 +133,10 @@ fn former_home_cannot_append_an_expired_envelope_after_the_flow_record_is_retire
             pair.run_for(Duration::from_secs(1));
             status = pair.get_status(sender, key);
         }
-        assert!(matches!(status, MessageStatus::Expired(_)), "{status:?}");
+        assert_eq!(status, MessageStatus::Expired(ExpiryReason::InvalidSignature));
+        if is_recovered {
+            pair.recover_account(sender, 0);
+        }
         pair.run_for(4 * DELIVERY_WINDOW);
         assert_eq!(pair.nodes[1].summarize_account(recipient).unwrap().flow_record_count, 0);
 

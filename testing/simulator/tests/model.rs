@@ -148,7 +148,7 @@ fn outcome_is_true_although_a_device_tags_an_invalid_signature() {
         (Mutant::ExpireAppendedEnvelope, sender_move),
         (Mutant::ExportInvalidEnvelope, sender_move),
         (Mutant::ExpireTaggedEnvelope, return_of_recipient),
-        (Mutant::ExpireLastInvalidEnvelope, stale_route),
+        (Mutant::TrustTagAfterRetirement, stale_route),
     ] {
         let property =
             check_model(bounds, Some(mutant)).counterexample.map(|found| found.0.property);

@@ -46,6 +46,8 @@ pub enum RowKind {
     StandbyPolicy = 13,
     /// By sender, device and message key: [`IndexedMessage`].
     MessageIndex = 14,
+    /// `Vec<BlockChange>`. Needs protocol version 4.
+    BlockChanges = 15,
 }
 
 /// The digest of a transfer before its first chunk.

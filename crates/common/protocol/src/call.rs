@@ -87,6 +87,11 @@ pub fn get_highest_key() -> AccountCall<MessageKey> {
     Call { request: AccountRequest::GetHighestKey, parse_response: Response::into_highest_key }
 }
 
+/// [`AccountRequest::GetBlockChanges`].
+pub fn get_block_changes() -> AccountCall<Vec<crate::BlockChange>> {
+    Call { request: AccountRequest::GetBlockChanges, parse_response: Response::into_block_changes }
+}
+
 /// A `request` that is answered with `Done`.
 pub fn update_account(request: AccountRequest) -> AccountCall<()> {
     Call { request, parse_response: Response::into_done }
@@ -198,6 +203,9 @@ define_parsers! {
     }
     into_highest_key -> MessageKey {
         "HighestKey", Self::Account(AccountResponse::HighestKey(key)) => key
+    }
+    into_block_changes -> Vec<crate::BlockChange> {
+        "BlockChanges", Self::Account(AccountResponse::BlockChanges(changes)) => changes
     }
     into_keys -> KeyBundle { "Keys", Self::Account(AccountResponse::Keys(bundle)) => bundle }
     into_relays -> Vec<Signed<RelayDescriptor>> { "Relays", Self::Relays(relays) => relays }

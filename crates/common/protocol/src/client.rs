@@ -52,6 +52,16 @@ pub enum AccountRequest {
     GetHighestKey,
     /// Has the effect of the `Submit` of each copy, in order. Needs protocol version 4. Answered with `SavedMany`.
     SubmitMany(Box<SubmitMany>),
+    /// Needs protocol version 4. Answered with `BlockChanges`.
+    GetBlockChanges,
+    /// Repeats a `SetBlocked` that a recovery has lost, unless `GetBlockChanges` lists `sender`. It is not listed
+    /// itself. Needs protocol version 4. Answered with `Done`.
+    RepeatBlocked {
+        /// The sending account.
+        sender: AccountId,
+        /// Whether its messages expire instead of being appended.
+        blocked: bool,
+    },
 }
 
 impl Verify for AccountRequest {
@@ -78,6 +88,8 @@ impl Verify for AccountRequest {
             | Self::GetStandbyPolicy
             | Self::HideHistory
             | Self::GetHighestKey
+            | Self::GetBlockChanges
+            | Self::RepeatBlocked { .. }
             | Self::CloseAccount => {}
         }
     }
@@ -261,6 +273,8 @@ pub enum AccountResponse {
     HighestKey(MessageKey),
     /// For each copy, what its `Submit` would have returned. No copy is saved if the whole request is refused.
     SavedMany(Vec<Result<MessageStatus, ApiError>>),
+    /// The last `SetBlocked` of this incarnation for each of the last 64 senders, oldest first.
+    BlockChanges(Vec<crate::BlockChange>),
 }
 
 /// An account as one of its devices sees it.

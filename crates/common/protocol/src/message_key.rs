@@ -51,6 +51,11 @@ impl MessageKey {
         self.timestamp() == Timestamp(0)
     }
 
+    /// Returns whether this is a key of [`Self::new_fence_probe`].
+    pub fn is_fence_probe(self) -> bool {
+        self.is_probe() && self.0[6] & 0x0f == 1
+    }
+
     /// Generates a random key above `previous`, with the later of its timestamp and `now`.
     pub fn generate_after(previous: Self, now: Timestamp) -> Self {
         if now > previous.timestamp() {

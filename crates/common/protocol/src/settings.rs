@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
 use crate::limits::MAX_PAGE_BLOCKED_SENDERS;
-use crate::{AccountId, DeviceId, Digest, PushSubscription, Signable, encode};
+use crate::{AccountId, DeviceId, Digest, PushSubscription, Signable, Timestamp, encode};
 
 /// An account's settings.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize, ToSchema)]
@@ -36,6 +36,22 @@ impl AccountSettings {
     pub fn compute_digest(&self) -> Digest {
         Digest::compute(&[&encode(self)])
     }
+}
+
+/// A `SetBlocked` request, also one that has changed nothing.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct BlockChange {
+    /// The sending account.
+    pub sender: AccountId,
+    /// Whether the request has blocked it.
+    pub blocked: bool,
+    /// The time on the home's clock. It increases from one change to the next.
+    pub changed_at: Timestamp,
+}
+
+impl BlockChange {
+    /// The number of senders whose last change a home keeps.
+    pub const MAX_STORED_COUNT: usize = 64;
 }
 
 /// A request for one page of the account's settings.

@@ -82,10 +82,12 @@ pub enum ExpiryReason {
     AccountClosed,
     /// The envelope's signature is invalid. Only a faulty device causes this.
     InvalidSignature,
-    /// The sender's operator has suspended or deleted it. This and the next need protocol version 4.
+    /// The sender's operator has suspended or deleted it. This and the later ones need protocol version 4.
     AccountSuspended,
     /// The sender's operator has blocked the recipient or its home.
     RecipientBlocked,
+    /// The message is a sent copy, and unread entries fill the timeline's space for those.
+    TimelineFull,
 }
 
 /// Consecutive entries of a timeline.

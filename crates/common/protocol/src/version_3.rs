@@ -25,16 +25,22 @@ impl Version3 for ExpiryReason {
 
 impl Version3 for MessageStatus {
     fn convert_to_version_3(&mut self) {
-        if let Self::Expired(reason) = self {
-            reason.convert_to_version_3();
+        match self {
+            Self::Expired(ExpiryReason::TimelineFull) => *self = Self::Unknown,
+            Self::Expired(reason) => reason.convert_to_version_3(),
+            _ => {}
         }
     }
 }
 
 impl Version3 for TimelineEntry {
     fn convert_to_version_3(&mut self) {
-        if let Event::Expired { reason, .. } = &mut self.event {
-            reason.convert_to_version_3();
+        match self.event {
+            Event::Expired { flow, key, reason: ExpiryReason::TimelineFull } => {
+                self.event = Event::Unknown { flow, key }
+            }
+            Event::Expired { ref mut reason, .. } => reason.convert_to_version_3(),
+            _ => {}
         }
     }
 }

@@ -41,8 +41,8 @@ pub enum Mutant {
     ExpireAppendedEnvelope,
     /// It expires such an envelope although its own copy with a tag may still be appended.
     ExpireTaggedEnvelope,
-    /// After a move, it expires such an envelope although no later message will raise the flow's watermarks.
-    ExpireLastInvalidEnvelope,
+    /// The recipient's home appends such an envelope for its tag after it has retired the record of the probe.
+    TrustTagAfterRetirement,
     /// It exports such an envelope to a relay of protocol version 3.
     ExportInvalidEnvelope,
     /// A shared body is deleted while one of its copies is unresolved.
@@ -96,7 +96,7 @@ impl Mutant {
         Self::ExpireRefusedEnvelope,
         Self::ExpireAppendedEnvelope,
         Self::ExpireTaggedEnvelope,
-        Self::ExpireLastInvalidEnvelope,
+        Self::TrustTagAfterRetirement,
         Self::ExportInvalidEnvelope,
     ];
     /// Whether this build contains the mutants.

@@ -217,6 +217,8 @@ pub enum AccountTable {
     MessageIndex = 14,
     /// By message key: the bytes that outbox rows share. With a further byte 0: the number of those rows.
     SharedBodies = 15,
+    /// One row.
+    BlockChanges = 16,
 }
 
 impl AccountTable {

@@ -95,14 +95,19 @@ impl Repairs<'_> {
     ) -> Result<EntryKind> {
         let is_transient =
             matches!(status, SentStatus::Unknown | SentStatus::Expired(ExpiryReason::Deadline));
+        // A home of ae6e30d reports a discarded copy as unknown.
+        let is_discarded = recipient == self.own.account
+            && matches!(
+                status,
+                SentStatus::Unknown | SentStatus::Expired(ExpiryReason::TimelineFull)
+            );
         if is_transient && device == self.own.device {
             repeat_receipts(self.database, Some(recipient), self.now)?;
         }
         let Some(job) = find_job(self.database, key)? else {
             if device == self.own.device {
                 update_status(self.database, self.own, key, status)?;
-            } else if recipient == self.own.account && status == SentStatus::Unknown {
-                // The home has discarded copies.
+            } else if is_discarded {
                 self.record_discarded_copies(
                     device,
                     KeyRange { first: key, last: MessageKey::MAX },

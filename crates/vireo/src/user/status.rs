@@ -70,6 +70,7 @@ pub(super) fn describe_expiry(reason: ExpiryReason) -> &'static str {
         ExpiryReason::RecipientBlocked => {
             "the home's operator has blocked the recipient or its relay"
         }
+        ExpiryReason::TimelineFull => "the timeline had no space for this sent copy",
         ExpiryReason::InvalidSignature => "the sending device's signature is invalid",
     }
 }

@@ -111,7 +111,9 @@ impl AccountTransaction<'_> {
         }
         #[cfg(feature = "mutants")]
         crate::mutant::erase_flow_records(self)?;
-        for table in [Table::Prekeys, Table::BlockedSenders, Table::MessageIndex] {
+        for table in
+            [Table::Prekeys, Table::BlockedSenders, Table::BlockChanges, Table::MessageIndex]
+        {
             let prefix = self.storage.table_prefix::<()>(table);
             let page = self.transaction.scan_prefix(&prefix, &[], WORK_LIMIT)?;
             for (key, _) in &page.rows {

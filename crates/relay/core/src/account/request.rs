@@ -84,6 +84,12 @@ pub(crate) fn handle_request(
                 Ok(AccountResponse::StandbyPolicy(account.read_standby_policy()?))
             }
             AccountRequest::SetBlocked { sender, blocked } => account.set_blocked(sender, blocked),
+            AccountRequest::RepeatBlocked { sender, blocked } => {
+                account.repeat_blocked(sender, blocked)
+            }
+            AccountRequest::GetBlockChanges => {
+                Ok(AccountResponse::BlockChanges(account.read_block_changes()?))
+            }
             AccountRequest::SetPushSubscription(ref subscription) => {
                 account.set_push_subscription(device, subscription.clone())
             }
@@ -149,6 +155,7 @@ impl AccountTransaction<'_> {
             AccountRequest::GetAccount
             | AccountRequest::GetHighestKey
             | AccountRequest::GetSettings(_)
+            | AccountRequest::GetBlockChanges
             | AccountRequest::GetStandbyPolicy
             | AccountRequest::SetDevices(_)
             | AccountRequest::CloseAccount

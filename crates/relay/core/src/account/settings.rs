@@ -1,17 +1,20 @@
 //! Account settings: blocked senders, wake-up endpoints and closure.
 
+use std::time::Duration;
+
 use vireo_protocol::limits::{
     MAX_ACTIVE_DEVICES, MAX_BLOCKED_SENDERS, MAX_PAGE_BLOCKED_SENDERS, MAX_PUSH_ENDPOINT_BYTES,
 };
 use vireo_protocol::{
-    AccountId, AccountResponse, AccountSettings, ApiError, DeviceId, DeviceList, ErrorCode,
-    InitialSettings, Placement, PushSubscription, SettingsPage, SettingsQuery,
+    AccountId, AccountResponse, AccountSettings, ApiError, BlockChange, DeviceId, DeviceList,
+    ErrorCode, InitialSettings, Placement, PushSubscription, SettingsPage, SettingsQuery,
 };
 use vireo_state::{ReadError, ScanLimit};
 
 use super::cache::PushSubscriptions;
 use super::request::serve_account;
 use super::{AccountTransaction, RequestResult, create_closed_error};
+use crate::damage::ignore_damage;
 use crate::store::{Header, StorageId, Table};
 use crate::transaction::Transaction;
 use crate::{RequestId, Result};
@@ -81,7 +84,33 @@ impl AccountTransaction<'_> {
         )
     }
 
+    /// Lists the request, so that devices can order it among the changes that a recovery has lost.
     pub(super) fn set_blocked(&mut self, sender: AccountId, blocked: bool) -> RequestResult {
+        let mut changes = self.read_block_changes()?;
+        let response = self.write_block(sender, blocked)?;
+        let earliest = changes.last().map(|last| last.changed_at + Duration::from_millis(1));
+        let changed_at = self.transaction.runtime.now.max(earliest.unwrap_or_default());
+        changes.retain(|change| change.sender != sender);
+        changes.push(BlockChange { sender, blocked, changed_at });
+        changes.drain(..changes.len().saturating_sub(BlockChange::MAX_STORED_COUNT));
+        self.transaction.write_row(&self.storage.block_changes_key(), &changes);
+        Ok(response)
+    }
+
+    pub(super) fn repeat_blocked(&mut self, sender: AccountId, blocked: bool) -> RequestResult {
+        if self.read_block_changes()?.iter().any(|change| change.sender == sender) {
+            return Ok(AccountResponse::Done);
+        }
+        self.write_block(sender, blocked)
+    }
+
+    /// Damage counts as an empty list, which the next change replaces.
+    pub(super) fn read_block_changes(&mut self) -> Result<Vec<BlockChange>> {
+        let changes = self.transaction.read_or_default(&self.storage.block_changes_key());
+        Ok(ignore_damage(changes)?.unwrap_or_default())
+    }
+
+    fn write_block(&mut self, sender: AccountId, blocked: bool) -> RequestResult {
         if self.is_sender_blocked(sender)? != blocked {
             let key = self.storage.blocked_sender_key(sender);
             if blocked {

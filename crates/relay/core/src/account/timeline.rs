@@ -4,8 +4,9 @@ use vireo_protocol::limits::{
     MAX_ACTIVE_DEVICES, MAX_CIPHERTEXT_BYTES, MAX_PAGE_ENTRIES, PAGE_BYTES,
 };
 use vireo_protocol::{
-    AccountId, AccountResponse, ApiError, Cursor, DeviceId, Envelope, ErrorCode, Event, FlowId,
-    Message, MessageKey, MessageStatus, ReadTimeline, TimelineEntry, TimelinePage,
+    AccountId, AccountResponse, ApiError, Cursor, DeviceId, Envelope, ErrorCode, Event,
+    ExpiryReason, FlowId, Message, MessageKey, MessageStatus, ReadTimeline, TimelineEntry,
+    TimelinePage,
 };
 use vireo_state::{Keyspace, ReadError, ScanLimit};
 
@@ -105,14 +106,15 @@ impl Transaction<'_> {
 
 impl AccountTransaction<'_> {
     /// Appends `envelope`, unless it is a sent copy for which there is no space. A run of those
-    /// becomes one `Unknown` entry. Returns whether it was appended.
+    /// becomes one `Expired` entry. Returns whether it was appended.
     pub fn append_message(&mut self, envelope: &Envelope) -> Result<bool> {
         let Message { flow, key, .. } = envelope.message;
         let is_sent_copy = envelope.message.is_sent_copy();
         if is_sent_copy && !self.has_space_for_copies()? {
             self.record_discard(key)?;
             if !self.has_reported_discard(flow)? {
-                self.append_entry(Event::Unknown { flow, key }, is_sent_copy)?;
+                let reason = ExpiryReason::TimelineFull;
+                self.append_entry(Event::Expired { flow, key, reason }, is_sent_copy)?;
             }
             return Ok(false);
         }
@@ -157,7 +159,7 @@ impl AccountTransaction<'_> {
     fn record_discard(&mut self, key: MessageKey) -> Result {
         let row_key = self.storage.key_record_key(key);
         if let Some(mut record) = self.transaction.read_row(&row_key)? {
-            record.status = MessageStatus::Unknown;
+            record.status = MessageStatus::Expired(ExpiryReason::TimelineFull);
             self.transaction.write_row(&row_key, &record);
         }
         Ok(())
@@ -181,10 +183,13 @@ impl AccountTransaction<'_> {
         let positions = (read_by_any + 1..=self.header.last_position).rev();
         for position in positions.take(MAX_ACTIVE_DEVICES) {
             let entry = self.transaction.read_row(&self.storage.timeline_key(position));
-            match ignore_damage(entry)?.flatten().map(|entry| entry.event) {
-                Some(Event::Unknown { flow: reported, .. }) if reported == flow => return Ok(true),
-                Some(Event::Unknown { .. }) => {}
-                _ => break,
+            let Some(Event::Expired { flow: reported, reason: ExpiryReason::TimelineFull, .. }) =
+                ignore_damage(entry)?.flatten().map(|entry| entry.event)
+            else {
+                break;
+            };
+            if reported == flow {
+                return Ok(true);
             }
         }
         Ok(false)

@@ -19,7 +19,8 @@ use super::rows::{TRANSFERRED_TABLES, find_invalid_envelope, get_row_kind};
 use crate::account::AccountTransaction;
 use crate::damage::{UnreadableRow, ignore_damage};
 use crate::store::{
-    AccountEntry, Hosting, INITIAL_DIGEST, Page, Stage, StorageId, Table, count_rows, extend_digest,
+    AccountEntry, Hosting, INITIAL_DIGEST, Page, RowKind, Stage, StorageId, Table, count_rows,
+    extend_digest,
 };
 use crate::{Host, Output, Result, Rule};
 
@@ -317,6 +318,7 @@ impl PlacementHandler<'_> {
         }
         self.export_failure = None;
         if export.protocol_version < 4 {
+            rows.retain(|row| row.key[0] != RowKind::BlockChanges as u8);
             rows.iter_mut().for_each(Version3::convert_to_version_3);
         }
         let is_complete = export.record_chunk(&rows);

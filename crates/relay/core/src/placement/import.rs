@@ -13,7 +13,9 @@ use super::reconcile::archive_import;
 use super::rows::parse_rows;
 use super::{PlacementHandler, Transfers};
 use crate::account::create_disk_full_error;
-use crate::store::{AccountEntry, INITIAL_DIGEST, PendingRoute, Stage, StorageId, extend_digest};
+use crate::store::{
+    AccountEntry, DeviceCursor, INITIAL_DIGEST, PendingRoute, Stage, StorageId, extend_digest,
+};
 use crate::transaction::Transaction;
 use crate::{Host, LinkState, Result, Rule, RuntimeStatus};
 
@@ -426,6 +428,10 @@ impl PlacementHandler<'_> {
         };
         if let Some(cause) = import.summary.find_contradiction(&header) {
             return Ok(import.refuse_export(&cause));
+        }
+        // A relay of version 3 answers a fence probe without recording it.
+        if self.transaction.host.get_protocol_version(source) < 4 {
+            self.transaction.write_row(&storage.fence_cursor_key(), &DeviceCursor::default());
         }
         self.transaction.record_rule(Rule::Imported);
         pending.stage = Stage::Imported(release);

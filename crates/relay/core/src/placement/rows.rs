@@ -5,8 +5,8 @@ use bytes::Bytes;
 use serde::de::DeserializeOwned;
 use vireo_protocol::limits::MAX_ACTIVE_DEVICES;
 use vireo_protocol::{
-    AccountId, Blob, DeviceId, DeviceList, Envelope, Event, MessageKey, PeerMessage, PullReply,
-    PullResult, PushSubscription, Route, Row, SignatureChecks, Signed, StandbyPolicy,
+    AccountId, Blob, BlockChange, DeviceId, DeviceList, Envelope, Event, MessageKey, PeerMessage,
+    PullReply, PullResult, PushSubscription, Route, Row, SignatureChecks, Signed, StandbyPolicy,
     TimelineEntry, Verify, decode, encode,
 };
 
@@ -142,6 +142,7 @@ fn validate_row(route: &Route, row: &Row) -> Option<Table> {
         RowKind::ReadFloors => (32, check_value(row, |position: u64| position <= MAX_COUNTER)),
         RowKind::Prekeys => (32, is_decodable::<DevicePrekeys>(row)),
         RowKind::BlockedSenders => (32, is_decodable::<()>(row)),
+        RowKind::BlockChanges => (0, check_value(row, is_valid_block_changes)),
         RowKind::KeyRecords => (16, is_decodable::<KeyRecord>(row)),
         RowKind::OutgoingFlows => (64, check_value(row, is_valid_flow)),
         RowKind::FlowRecords => (64, is_decodable::<FlowRecord>(row)),
@@ -224,6 +225,10 @@ fn is_valid_subscription_list(subscriptions: Vec<(DeviceId, PushSubscription)>) 
             .all(|(_, subscription)| validate_push_subscription(subscription).is_ok())
 }
 
+fn is_valid_block_changes(changes: Vec<BlockChange>) -> bool {
+    changes.len() <= BlockChange::MAX_STORED_COUNT
+}
+
 fn is_decodable<T: DeserializeOwned>(row: &Row) -> bool {
     check_value(row, |_: T| true)
 }
@@ -235,7 +240,7 @@ fn check_value<T: DeserializeOwned>(row: &Row, is_valid: impl FnOnce(T) -> bool)
 }
 
 /// The table that stores each kind of row, in key order.
-pub(super) const TRANSFERRED_TABLES: [(RowKind, Table); 15] = [
+pub(super) const TRANSFERRED_TABLES: [(RowKind, Table); 16] = [
     (RowKind::Header, Table::Header),
     (RowKind::Devices, Table::Devices),
     (RowKind::StandbyRoutes, Table::StandbyRoutes),
@@ -251,6 +256,7 @@ pub(super) const TRANSFERRED_TABLES: [(RowKind, Table); 15] = [
     (RowKind::ReadFloors, Table::ReadFloors),
     (RowKind::StandbyPolicy, Table::StandbyPolicy),
     (RowKind::MessageIndex, Table::MessageIndex),
+    (RowKind::BlockChanges, Table::BlockChanges),
 ];
 /// A chunk has a row at most once from the scan and once as a changed row.
 const MAX_ROW_COPIES_PER_CHUNK: usize = 2;

@@ -3,7 +3,8 @@
 use vireo_protocol::{Envelope, ExpiryReason, MessageKey, Verdict};
 
 use super::IncomingFlow;
-use crate::store::FlowRecord;
+use crate::damage::ignore_damage;
+use crate::store::{DeviceCursor, FlowRecord};
 use crate::transaction::Transaction;
 use crate::{Result, Rule};
 
@@ -54,6 +55,11 @@ impl IncomingFlow<'_, '_> {
             ));
         }
 
+        if self.is_signature_required()? && !self.account.transaction.host.verify_envelope(envelope)
+        {
+            return Ok(self.record_verdict(Rule::PeerRefused, Verdict::Refused));
+        }
+
         let is_full = refusal_reason.is_none() && !self.has_share(envelope)?;
         if is_full
             || self.is_over_flow_quota()
@@ -87,6 +93,10 @@ impl IncomingFlow<'_, '_> {
         if self.is_over_flow_quota() || !self.account.transaction.runtime.has_disk_space {
             return self.record_verdict(Rule::DeliverDeferred, Verdict::RetryLater);
         }
+        if key.is_fence_probe() {
+            let row_key = self.account.storage.fence_cursor_key();
+            self.account.transaction.write_row(&row_key, &DeviceCursor::default());
+        }
         self.record.cancelled_through = self.record.cancelled_through.max(key);
         self.save_record();
         let delivered_through = self.record.delivered_through;
@@ -107,6 +117,22 @@ impl IncomingFlow<'_, '_> {
             self.save_record();
         }
         self.record_verdict(Rule::CancelAccepted, Verdict::Cancelled { delivered_through })
+    }
+
+    /// After a fence probe, the sender's home expires an invalid envelope. Once the flow record is retired, no
+    /// watermark excludes a former home's copy of it, which may have a valid tag.
+    fn is_signature_required(&mut self) -> Result<bool> {
+        #[cfg(feature = "mutants")]
+        if crate::Mutant::TrustTagAfterRetirement.is_enabled(&self.account.transaction) {
+            return Ok(false);
+        }
+        if self.record.delivered_through != MessageKey::MIN
+            || self.account.header.flow_floor == MessageKey::MIN
+        {
+            return Ok(false);
+        }
+        let row = self.account.transaction.read_row(&self.account.storage.fence_cursor_key());
+        Ok(ignore_damage(row)?.is_none_or(|row| row.is_some()))
     }
 
     fn find_refusal_reason(&mut self, envelope: &Envelope) -> Result<Option<ExpiryReason>> {

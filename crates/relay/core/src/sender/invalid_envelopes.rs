@@ -8,8 +8,8 @@
 //! The outcome of a transmitted envelope therefore comes from a probe, which returns the flow's
 //! `delivered_through` and makes the recipient's home refuse the sender's former homes.
 //!
-//! That refusal ends when the flow record is retired, and a retirement excludes only the keys up to
-//! the record's highest. So the verdict of a later message, or a `Cancel`, must follow the expiry.
+//! That refusal ends when the flow record is retired. From then on, the recipient's home verifies the
+//! signature of a flow's first message.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -59,27 +59,6 @@ impl Outbox<'_, '_> {
             self.flow.transmitted_through = key;
             self.account.transaction.write_row(&self.id.flow_key(), &self.flow);
         }
-    }
-
-    /// Makes a later message cover the expired keys of `verdicts`, which start the outbox. Without
-    /// one, the last of them stays unresolved and covers the others.
-    fn cover_expired_keys(
-        &mut self,
-        verdicts: &mut Vec<(OutboxEntry, MessageStatus)>,
-        delivered_through: MessageKey,
-    ) -> Result {
-        let last_key = verdicts.last().map(|(entry, _)| entry.key);
-        let last_key = last_key.filter(|&key| key > delivered_through && self.has_former_home());
-        #[cfg(feature = "mutants")]
-        let last_key = last_key.filter(|_| {
-            !crate::Mutant::ExpireLastInvalidEnvelope.is_enabled(&self.account.transaction)
-        });
-        let Some(last_key) = last_key else { return Ok(()) };
-        match self.find_pending_key(last_key)? {
-            Some(next_key) => self.mark_transmitted(next_key),
-            None => drop(verdicts.pop()),
-        }
-        Ok(())
     }
 
     /// The key has this home's rank, so that it ignores the answer to a probe of an earlier one.
@@ -148,8 +127,7 @@ impl Scheduler {
             let is_decided = (is_appended || !is_tagged) && !transaction.host.verify_envelope(row);
             is_decided.then(|| (row.into(), status))
         };
-        let mut verdicts = Vec::from_iter(rows.iter().map_while(decide_status));
-        outbox.cover_expired_keys(&mut verdicts, delivered_through)?;
+        let verdicts = Vec::from_iter(rows.iter().map_while(decide_status));
         if !verdicts.is_empty() {
             self.resolve_prefix(outbox, &verdicts)?;
         }

@@ -163,9 +163,11 @@ impl<'o, 'a> Outbox<'o, 'a> {
             None => self.account.transaction.read_row(&record_key)?,
         };
         // A discarded sent copy already has its status and its report.
-        let is_discarded = flow.sender == flow.recipient
-            && record.is_some_and(|record| record.status == MessageStatus::Unknown);
-        let status = if is_discarded { MessageStatus::Unknown } else { status };
+        let discarded_status = record
+            .map(|record| record.status)
+            .filter(|stored| flow.sender == flow.recipient && stored.is_resolved());
+        let (is_discarded, status) =
+            (discarded_status.is_some(), discarded_status.unwrap_or(status));
         if let Some(mut record) = record {
             record.status = status;
             record.retain_until = self.account.transaction.is_overdue(key).then(|| {

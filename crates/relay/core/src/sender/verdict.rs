@@ -185,18 +185,15 @@ pub(crate) fn handle_retire(
 ) -> Result {
     match transaction.get_hosting_state(flow.sender)? {
         HostingState::Active(hosting) => {
-            let (first_key, transmitted_through) =
-                transaction.with_account(hosting, |account| {
-                    let mut outbox = Outbox::open(account, flow)?;
-                    Ok((outbox.find_pending_key(MessageKey::MIN)?, outbox.flow.transmitted_through))
-                })?;
+            let first_key = transaction.with_account(hosting, |account| {
+                Outbox::open(account, flow)?.find_pending_key(MessageKey::MIN)
+            })?;
             // A recovered sender accepts the retry of a forgotten key until that is overdue.
             let may_be_retried =
                 hosting.route.incarnation > 1 && !transaction.is_overdue(highest_key);
             // The record of a probe excludes the former home until the flow's first delivery.
-            // It also does so until a transmitted message has covered an expired invalid envelope.
-            let bound = highest_key.max(transmitted_through);
-            if may_be_retried || first_key.is_some_and(|key| key <= bound || highest_key.is_probe())
+            if may_be_retried
+                || first_key.is_some_and(|key| key <= highest_key || highest_key.is_probe())
             {
                 transaction.record_rule(Rule::RetireWithheld);
                 return Ok(());

@@ -6,8 +6,8 @@
 use serde::{Deserialize, Serialize};
 use vireo_protocol::account_rows::*;
 use vireo_protocol::{
-    AccountId, DeviceId, DeviceList, FlowId, MessageKey, PushSubscription, RelayId, Route,
-    SharedBody, Signed, StandbyPolicy, TimelineEntry, Timestamp,
+    AccountId, BlockChange, DeviceId, DeviceList, FlowId, MessageKey, PushSubscription, RelayId,
+    Route, SharedBody, Signed, StandbyPolicy, TimelineEntry, Timestamp,
 };
 use vireo_state::{Key, ReadError, prefixes};
 
@@ -86,6 +86,12 @@ impl StorageId {
         self.table_prefix(Table::Cursors).join(&[0; 31]).join(&[0x80])
     }
 
+    /// Exists if the first message of each flow needs a valid signature, whatever its tag.
+    pub fn fence_cursor_key(self) -> Key<DeviceCursor> {
+        // The point of order 2.
+        self.table_prefix(Table::Cursors).join(&[0xec]).join(&[0xff; 30]).join(&[0x7f])
+    }
+
     pub fn read_floor_key(self, device: DeviceId) -> Key<u64> {
         self.table_prefix(Table::ReadFloors).join(&device.0)
     }
@@ -96,6 +102,10 @@ impl StorageId {
 
     pub fn blocked_sender_key(self, sender: AccountId) -> Key<()> {
         self.table_prefix(Table::BlockedSenders).join(&sender.0)
+    }
+
+    pub fn block_changes_key(self) -> Key<Vec<BlockChange>> {
+        self.table_prefix(Table::BlockChanges)
     }
 
     pub fn key_record_key(self, key: MessageKey) -> Key<KeyRecord> {

@@ -55,6 +55,7 @@ fn explain_status(status: MessageStatus) -> &'static str {
             ExpiryReason::AccountClosed => "the recipient's account is closed or deleted",
             ExpiryReason::AccountSuspended => "the sender was suspended or deleted",
             ExpiryReason::RecipientBlocked => "the recipient or its home was blocked",
+            ExpiryReason::TimelineFull => "the timeline had no space for this sent copy",
             ExpiryReason::InvalidSignature => "the device's signature is invalid",
         },
     }
