@@ -13,6 +13,7 @@ mod devices;
 mod early_copies;
 mod ephemerals;
 mod erasure;
+mod forwarding;
 mod group_failures;
 mod groups;
 mod interruptions;

@@ -1,5 +1,6 @@
 //! The requests of a device, each paired with the type of its result.
 
+use crate::directory::{ForwardedRequest, ForwardedResponse};
 use crate::{
     AccountInfo, AccountRequest, AccountResponse, ApiError, DeviceId, EncryptedTagKey, Ephemeral,
     ErrorCode, FleetRecord, InitialSettings, KeyBundle, KeyQuery, Login, MessageKey, MessageStatus,
@@ -157,6 +158,11 @@ pub fn get_fleet() -> Call<Option<Signed<FleetRecord>>> {
     Call { request: Request::GetFleet, parse_response: Response::into_fleet }
 }
 
+/// [`Request::ForwardToDirectory`].
+pub fn forward_to_directory(request: ForwardedRequest) -> Call<Box<Signed<ForwardedResponse>>> {
+    Call { request: Request::ForwardToDirectory(request), parse_response: Response::into_forwarded }
+}
+
 /// [`Request::SampleRelays`].
 pub fn sample_relays() -> Call<Vec<Signed<RelayDescriptor>>> {
     Call { request: Request::SampleRelays, parse_response: Response::into_relays }
@@ -211,5 +217,8 @@ define_parsers! {
     into_relays -> Vec<Signed<RelayDescriptor>> { "Relays", Self::Relays(relays) => relays }
     into_tag_key -> EncryptedTagKey { "TagKey", Self::TagKey(key) => key }
     into_fleet -> Option<Signed<FleetRecord>> { "Fleet", Self::Fleet(record) => record }
+    into_forwarded -> Box<Signed<ForwardedResponse>> {
+        "Forwarded", Self::Forwarded(response) => response
+    }
     into_time -> Timestamp { "Time", Self::Time(time) => time }
 }

@@ -6,6 +6,7 @@
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
+use crate::directory::{ForwardedRequest, ForwardedResponse};
 use crate::{
     AccountId, AccountRequest, AccountResponse, ApiError, Cursor, DeviceId, EncryptedTagKey,
     Ephemeral, ErrorCode, FederationInfo, FleetRecord, InitialSettings, KeyQuery,
@@ -85,6 +86,8 @@ pub enum Request {
     Report(Report),
     /// Gets the record of this relay's fleet; needs no login. Needs protocol version 4. Answered with `Fleet`.
     GetFleet,
+    /// Passes a request to the directory; needs no login. Needs protocol version 4. Answered with `Forwarded`.
+    ForwardToDirectory(ForwardedRequest),
 }
 
 /// An account's complaint about another, from which it has received a message.
@@ -124,6 +127,8 @@ pub enum Response {
     TagKey(EncryptedTagKey),
     /// The record of the relay's fleet, if it is a cell.
     Fleet(Option<Signed<FleetRecord>>),
+    /// The directory's response.
+    Forwarded(Box<Signed<ForwardedResponse>>),
 }
 
 /// A frame from a relay.

@@ -8,19 +8,19 @@ use futures_util::future::try_join_all;
 use parking_lot::Mutex;
 use tokio::time::Instant;
 use vireo_protocol::directory::*;
-use vireo_protocol::limits::MAX_LOOKUP_ACCOUNTS;
 use vireo_protocol::mirror::{MirrorOperation, MirrorOperationResult, MirrorRegister};
 use vireo_protocol::node_query::SnapshotReport;
 use vireo_protocol::{
-    AccountId, ApiError, CommittedRoute, ErrorCode, FederationId, FederationInfo, InvalidSignature,
-    RegisterOperation, RelayDescriptor, RelayId, Route, SecretKey, Signed, Verify,
+    ApiError, ErrorCode, FederationId, FederationInfo, RegisterOperation, RelayDescriptor, RelayId,
+    SecretKey, Signed, Verify,
 };
 use vireo_reliability::StallTimer;
 use vireo_transport::{DialPolicy, Dialer, Identity, ProxyRules};
 
-use crate::Witness;
 use crate::connection::wait_for_expiry;
+use crate::lookups::check_length;
 use crate::nodes::NodePool;
+use crate::{DirectoryError, Forwarder, Witness};
 
 /// A client of one directory. Clones share its connections, which open on demand.
 ///
@@ -28,10 +28,11 @@ use crate::nodes::NodePool;
 #[derive(Clone)]
 pub struct DirectoryClient {
     pub(crate) pool: Arc<NodePool>,
-    federation: FederationId,
+    pub(crate) federation: FederationId,
     delivery_window_ms: u64,
     timeout: Duration,
     witness: Option<Arc<Witness>>,
+    forwarder: Option<Arc<dyn Forwarder>>,
 }
 
 /// The settings of a [`DirectoryClient`].
@@ -48,35 +49,6 @@ pub struct ClientOptions {
 impl Default for ClientOptions {
     fn default() -> Self {
         Self { key: SecretKey::generate(), source_address: None, timeout: Duration::from_secs(10) }
-    }
-}
-
-/// Why a call failed.
-#[derive(Clone, Debug, thiserror::Error)]
-#[allow(missing_docs, reason = "the messages describe the fields")]
-pub enum DirectoryError {
-    /// A write may or may not have taken effect.
-    #[error("the directory did not answer within {timeout:?}: {cause}")]
-    Unavailable { timeout: Duration, cause: String },
-    #[error("the directory refused the request: {0}")]
-    Refused(ApiError),
-    #[error("the directory sent a response that does not match the request")]
-    UnexpectedResponse,
-    #[error("the directory sent an invalid record")]
-    InvalidRecord(#[from] InvalidSignature),
-}
-
-impl DirectoryError {
-    /// Returns whether the leader has refused the request because it may lack decisions. An election
-    /// or an overload is retried instead, and ends as [`Self::Unavailable`].
-    pub fn is_unconfirmed(&self) -> bool {
-        matches!(self, Self::Refused(error) if error.code == ErrorCode::Unavailable)
-    }
-}
-
-impl From<DirectoryError> for ApiError {
-    fn from(error: DirectoryError) -> Self {
-        Self::new(ErrorCode::Unavailable, error.to_string())
     }
 }
 
@@ -103,12 +75,24 @@ impl DirectoryClient {
             Dialer::new(Identity::from_seed(&options.key.to_seed()), policy).with_proxy(proxy);
         let pool = NodePool::new(id, dialer);
         pool.add_seeds(&directory_addresses);
-        Self { pool, federation: id, delivery_window_ms, timeout: options.timeout, witness: None }
+        Self {
+            pool,
+            federation: id,
+            delivery_window_ms,
+            timeout: options.timeout,
+            witness: None,
+            forwarder: None,
+        }
     }
 
     /// Makes each request to the leader present and extend the evidence of `witness`.
     pub fn with_witness(self, witness: Arc<Witness>) -> Self {
         Self { witness: Some(witness), ..self }
+    }
+
+    /// Sends each request through `forwarder`, instead of connecting to the nodes.
+    pub fn with_forwarder(self, forwarder: Arc<dyn Forwarder>) -> Self {
+        Self { forwarder: Some(forwarder), ..self }
     }
 
     /// Returns the witness's newest receipt of the directory.
@@ -143,50 +127,6 @@ impl DirectoryClient {
     /// Returns the last status that any node has sent, even one that has not caught up.
     pub fn get_last_status(&self) -> Option<NodeStatus> {
         self.pool.get_last_status()
-    }
-
-    /// Returns the current route of `account`, with verified signatures.
-    pub async fn look_up_route(
-        &self,
-        account: AccountId,
-    ) -> Result<Option<CommittedRoute>, DirectoryError> {
-        let route = self.read_routes(&[account], Consistency::Linearizable).await?[0];
-        Ok(route.verify(self.federation)?.into_inner())
-    }
-
-    /// Returns a route of each account, in order. The caller verifies the signatures.
-    ///
-    /// A route may be out of date. The leader confirms the absence of a route, and replaces each
-    /// one for which `is_superseded` returns true.
-    pub async fn look_up_routes(
-        &self,
-        accounts: &[AccountId],
-        is_superseded: impl Fn(&Route) -> bool,
-    ) -> Result<Vec<Option<CommittedRoute>>, DirectoryError> {
-        let mut routes = self.read_routes(accounts, Consistency::Stale).await?;
-        let (missing_accounts, missing_routes): (Vec<AccountId>, Vec<_>) = accounts
-            .iter()
-            .zip(&mut routes)
-            .filter(|(_, route)| route.is_none_or(|route| is_superseded(&route.route)))
-            .unzip();
-        let confirmed = self.read_routes(&missing_accounts, Consistency::Linearizable).await?;
-        missing_routes.into_iter().zip(confirmed).for_each(|(slot, route)| *slot = route);
-        Ok(routes)
-    }
-
-    /// Returns the verified descriptor of `relay`, which may be out of date. `None` is confirmed by
-    /// the leader: the relay is not admitted or has never started.
-    pub async fn get_descriptor(
-        &self,
-        relay: RelayId,
-    ) -> Result<Option<Signed<RelayDescriptor>>, DirectoryError> {
-        for consistency in [Consistency::Stale, Consistency::Linearizable] {
-            let record = self.read_relay(relay, consistency).await?;
-            if let Some(descriptor) = record.and_then(|record| record.descriptor) {
-                return Ok(Some(descriptor));
-            }
-        }
-        Ok(None)
     }
 
     /// Returns the current record of every relay in id order, with verified descriptors.
@@ -326,40 +266,6 @@ impl DirectoryClient {
         self.execute_request(RemoveMember { address }).await
     }
 
-    /// Returns a route of each account, in order. The caller verifies the signatures. With
-    /// [`Consistency::Stale`], `None` does not prove that an account is unregistered.
-    pub async fn read_routes(
-        &self,
-        accounts: &[AccountId],
-        consistency: Consistency,
-    ) -> Result<Vec<Option<CommittedRoute>>, DirectoryError> {
-        let mut routes = Vec::with_capacity(accounts.len());
-        for chunk in accounts.chunks(MAX_LOOKUP_ACCOUNTS) {
-            let request = ReadRoutes { accounts: chunk.to_vec(), consistency };
-            routes.extend(check_length(self.execute_request(request).await?, chunk.len())?);
-        }
-        let mut pairs = accounts.iter().zip(&routes);
-        if pairs.any(|(&account, route)| route.is_some_and(|route| route.account != account)) {
-            return Err(DirectoryError::UnexpectedResponse);
-        }
-        Ok(routes)
-    }
-
-    /// Returns the record of `relay`, with a verified descriptor.
-    pub async fn read_relay(
-        &self,
-        relay: RelayId,
-        consistency: Consistency,
-    ) -> Result<Option<RelayRecord>, DirectoryError> {
-        let record = self.execute_request(ReadRelay { relay, consistency }).await?;
-        let descriptor = record.as_ref().and_then(|record| record.descriptor.as_ref());
-        if descriptor.is_some_and(|descriptor| descriptor.relay != relay) {
-            return Err(DirectoryError::UnexpectedResponse);
-        }
-        descriptor.verify(self.federation)?;
-        Ok(record)
-    }
-
     /// Makes the node at `address` copy its store to `output_directory` on its own machine. Needs the
     /// member key. No timeout applies while the node answers probes.
     pub async fn write_backup(
@@ -408,6 +314,9 @@ impl DirectoryClient {
     }
 
     async fn send_request(&self, request: Request) -> Result<Response, DirectoryError> {
+        if let Some(forwarder) = &self.forwarder {
+            return forwarder.send_request(request).await;
+        }
         let timer = Arc::new(Mutex::new(StallTimer::new(self.timeout)));
         timer.lock().start(Instant::now());
         let result = tokio::select! {
@@ -432,8 +341,4 @@ fn explain_decode_error(mut error: DirectoryError) -> DirectoryError {
         );
     }
     error
-}
-
-fn check_length<T>(items: Vec<T>, expected: usize) -> Result<Vec<T>, DirectoryError> {
-    if items.len() == expected { Ok(items) } else { Err(DirectoryError::UnexpectedResponse) }
 }

@@ -10,6 +10,7 @@ use crate::clock::MedianClock;
 #[derive(Default)]
 pub(crate) struct Metrics {
     pub lookups: Counter,
+    pub forwarded_requests: Counter,
     pub register_operations: Counter,
     pub lease_renewals: Counter,
     pub relay_requests: Counter,
@@ -25,6 +26,11 @@ impl Metrics {
         let mut registry = create_registry();
         let counters = [
             ("lookups", "Accounts whose route was requested", &self.lookups),
+            (
+                "forwarded_requests",
+                "Requests that relays have forwarded for devices",
+                &self.forwarded_requests,
+            ),
             ("register_operations", "Requested register operations", &self.register_operations),
             ("lease_renewals", "Requested lease renewals", &self.lease_renewals),
             ("relay_requests", "Requests and probes from relays", &self.relay_requests),

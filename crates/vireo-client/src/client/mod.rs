@@ -36,6 +36,7 @@ use crate::device_changes::{initialize_reports, report_own_change};
 use crate::device_list::list_active_ids;
 use crate::inbox::Inbox;
 use crate::key_fetch::MAX_CONCURRENT_QUERIES;
+use crate::maintenance::forwarders::load_forwarders;
 use crate::maintenance::tag_keys::load_tag_keys;
 use crate::outbox::{EnqueueRequest, run_outbox};
 use crate::platform::task::JoinSet;
@@ -159,6 +160,11 @@ impl Client {
             return Err(Error::NoAccount(profile.directory));
         };
         let federation = location.to_federation(options)?;
+        if federation.options().forward_directory_requests {
+            for descriptor in profile.read(load_forwarders).await? {
+                federation.add_descriptor(descriptor)?;
+            }
+        }
         let (account, device_key) = (identity.account, identity.to_device_key());
         let device = device_key.to_id();
         let initialize = profile.write(move |database| {
@@ -206,6 +212,7 @@ impl Client {
         tasks.spawn(context.clone().run_maintenance());
         tasks.spawn(context.clone().run_expiries());
         tasks.spawn(context.clone().run_route_checks());
+        tasks.spawn(context.clone().run_forwarder_updates());
         tasks.spawn(context.clone().run_tag_key_storage());
         tasks.spawn(context.clone().run_device_records());
         let client = Self { context, outbox, inbox: Arc::default(), _tasks: Arc::new(tasks) };

@@ -3,6 +3,7 @@
 mod approvals;
 pub(crate) mod devices;
 mod expiry;
+pub mod forwarders;
 mod home_changes;
 pub(crate) mod recorded_devices;
 pub(crate) mod recorded_settings;

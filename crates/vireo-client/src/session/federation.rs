@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use quick_cache::sync::Cache;
-use vireo_directory_client::{ClientOptions, DirectoryClient};
+use vireo_directory_client::DirectoryClient;
 use vireo_protocol::call::{self, Call};
 use vireo_protocol::directory::{
     ReadClaimDelay, ReadClosure, ReadDeviceList, RecordClosure, RestoreRoutes,
@@ -18,6 +18,7 @@ use vireo_protocol::{
 use vireo_reliability::{RoundTripEstimator, StallTimer};
 
 use super::connection::SharedConnection;
+use super::forwarding::RelayForwarder;
 use super::socket::{Hello, InitialTimer, ProgressTime, Socket};
 use super::transport::{MAX_CACHED_RELAYS, OnFollower, Urgency, race_attempts};
 use super::{RelayUrl, SessionOptions};
@@ -27,6 +28,15 @@ use crate::{Error, Result};
 /// Options, relay descriptors and the directory connection. Cheap to clone.
 #[derive(Clone)]
 pub struct Federation(Arc<Shared>);
+
+/// A reference from the federation's own directory client.
+pub(super) struct WeakFederation(Weak<Shared>);
+
+impl WeakFederation {
+    pub fn upgrade(&self) -> Option<Federation> {
+        self.0.upgrade().map(Federation)
+    }
+}
 
 struct Shared {
     info: FederationInfo,
@@ -57,8 +67,13 @@ pub(super) struct NodeConnection {
 impl Federation {
     /// Creates the context without connecting.
     pub fn new(info: FederationInfo, options: SessionOptions) -> Self {
-        Self(Arc::new(Shared {
-            directory: create_directory_client(&info, &options, MAX_LOOKUP_TIMEOUT),
+        Self(Arc::new_cyclic(|shared| Shared {
+            directory: create_directory_client(
+                WeakFederation(shared.clone()),
+                &info,
+                &options,
+                MAX_LOOKUP_TIMEOUT,
+            ),
             info,
             options,
             round_trip: Mutex::default(),
@@ -158,6 +173,10 @@ impl Federation {
     /// Returns the cached descriptor of `relay`.
     pub fn get_descriptor(&self, relay: RelayId) -> Option<Arc<Signed<RelayDescriptor>>> {
         self.0.relays.get(&relay).map(|known| known.descriptor)
+    }
+
+    pub(super) fn list_descriptors(&self) -> Vec<Arc<Signed<RelayDescriptor>>> {
+        self.0.relays.iter().map(|(_, known)| known.descriptor).collect()
     }
 
     /// Asks the directory for the route of `account`; `None` if it is not registered.
@@ -329,7 +348,12 @@ impl Federation {
     /// Returns a client with its own connections to the directory of `info`. Its calls time out like a lookup,
     /// unless a slow transfer progresses.
     pub(crate) fn connect_to_directory(&self, info: &FederationInfo) -> DirectoryClient {
-        let client = create_directory_client(info, self.options(), self.compute_lookup_timeout());
+        let client = create_directory_client(
+            WeakFederation(Arc::downgrade(&self.0)),
+            info,
+            self.options(),
+            self.compute_lookup_timeout(),
+        );
         // The nodes that a relay has named may have replaced all those of `info`.
         client.add_addresses(&self.0.directory.get_federation().directory_addresses);
         client
@@ -374,17 +398,34 @@ impl Federation {
     }
 }
 
+#[cfg(not(target_family = "wasm"))]
 fn create_directory_client(
+    federation: WeakFederation,
     info: &FederationInfo,
     options: &SessionOptions,
     timeout: Duration,
 ) -> DirectoryClient {
-    let directory_options = ClientOptions {
+    let directory_options = vireo_directory_client::ClientOptions {
         source_address: options.source_address,
         timeout,
-        ..ClientOptions::default()
+        ..Default::default()
     };
-    DirectoryClient::with_proxy(info.clone(), directory_options, options.proxy.clone())
+    let client =
+        DirectoryClient::with_proxy(info.clone(), directory_options, options.proxy.clone());
+    match options.forward_directory_requests {
+        true => client.with_forwarder(Arc::new(RelayForwarder::new(federation, timeout))),
+        false => client,
+    }
+}
+
+#[cfg(target_family = "wasm")]
+fn create_directory_client(
+    federation: WeakFederation,
+    info: &FederationInfo,
+    _: &SessionOptions,
+    timeout: Duration,
+) -> DirectoryClient {
+    DirectoryClient::new(info.clone(), Arc::new(RelayForwarder::new(federation, timeout)))
 }
 
 async fn open_socket(url: &RelayUrl, options: &SessionOptions) -> Result<(Box<Socket>, Hello)> {

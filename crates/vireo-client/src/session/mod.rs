@@ -10,6 +10,7 @@ mod device;
 mod driver;
 mod fair_queue;
 mod federation;
+mod forwarding;
 mod liveness;
 mod login;
 mod notifications;
@@ -38,6 +39,7 @@ pub use tag_keys::TagKeyCache;
 pub(crate) use tag_keys::TagKeys;
 #[cfg(feature = "load-driver")]
 pub use timeline_reader::TimelineReader;
+#[cfg(not(target_family = "wasm"))]
 pub use vireo_transport::ProxyRules;
 
 pub use crate::draft::Saved;

@@ -4,6 +4,7 @@ use std::net::IpAddr;
 use std::time::Duration;
 
 use vireo_reliability::Backoff;
+#[cfg(not(target_family = "wasm"))]
 use vireo_transport::ProxyRules;
 
 use crate::platform::time::sleep;
@@ -32,7 +33,12 @@ pub struct SessionOptions {
     /// The local address of connections. By default the kernel selects it.
     pub source_address: Option<IpAddr>,
     /// The proxy for relays and the directory. By default, that of `HTTPS_PROXY` and `NO_PROXY`.
+    #[cfg(not(target_family = "wasm"))]
     pub proxy: ProxyRules,
+    /// Reaches the directory through relays, as a browser always does. Off elsewhere, because a device
+    /// then needs a working relay that it knows; turn it on in a network that blocks the directory's
+    /// port. See `journal/browser.md`.
+    pub forward_directory_requests: bool,
     /// Closes connections with a TCP reset, which leaves no `TIME_WAIT` socket. Off because it
     /// discards unsent data; turn it on in a load generator. See `journal/client.md`.
     #[cfg(feature = "load-driver")]
@@ -50,7 +56,9 @@ impl Default for SessionOptions {
             ping_interval: Duration::from_secs(48),
             failover_ping_interval: Duration::from_secs(1),
             source_address: None,
+            #[cfg(not(target_family = "wasm"))]
             proxy: ProxyRules::from_environment(),
+            forward_directory_requests: cfg!(target_family = "wasm"),
             #[cfg(feature = "load-driver")]
             reset_on_close: false,
         }

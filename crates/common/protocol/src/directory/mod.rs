@@ -4,12 +4,14 @@
 //! what it may request. Requests are pipelined, may complete in any order, and are idempotent.
 
 mod audit_log;
+mod forwarding;
 mod records;
 mod repair;
 mod requests;
 mod settings;
 
 pub use audit_log::*;
+pub use forwarding::*;
 pub use records::*;
 pub use repair::*;
 pub use requests::*;

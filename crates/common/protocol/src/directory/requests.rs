@@ -3,6 +3,7 @@
 use serde::{Deserialize, Serialize};
 
 use super::audit_log::*;
+use super::forwarding::*;
 use super::repair::*;
 use super::settings::*;
 use super::{
@@ -126,6 +127,7 @@ define_requests! {
     DeferTakeover -> Option<crate::Timestamp>,
     RecordSettings -> bool,
     ReadSettings -> Option<Box<Signed<SealedSettings>>>,
+    ForwardedRequest -> Box<Signed<ForwardedResponse>>,
 }
 
 impl Request {
@@ -137,6 +139,8 @@ impl Request {
                 Self::RestoreSnapshots(_)
                     | Self::RestoreReceipts(_)
                     | Self::RestoreRoutes(_)
+                    // Its content is checked instead.
+                    | Self::ForwardedRequest(_)
                     | Self::FinishReport(_)
                     | Self::ReadRepair(_)
                     | Self::SkipReports(_)
@@ -162,6 +166,9 @@ impl Request {
             | Self::ReadMirrorRegister(ReadMirrorRegister { consistency, .. })
             | Self::ReadRelay(ReadRelay { consistency, .. }) => {
                 *consistency == Consistency::Linearizable
+            }
+            Self::ForwardedRequest(forwarded) => {
+                forwarded.decode_request().is_ok_and(|request| request.needs_leader())
             }
             _ => true,
         }

@@ -2,6 +2,7 @@
 
 mod account_records;
 mod administration;
+mod forwarding;
 mod lookups;
 mod probes;
 mod relay_requests;
@@ -135,6 +136,7 @@ impl Service {
             ReadDeviceList => read_device_list,
             RecordSettings => record_settings,
             ReadSettings => read_settings,
+            ForwardedRequest => run_forwarded_request,
             ReadRelay => read_relay,
             JoinFleet => join_fleet,
             ReadFleet => read_fleet,

@@ -335,6 +335,9 @@ async fn run_relay_request(
             Response::Account(service.move_or_recover(request, invite.as_deref()).await?)
         }
         Request::GetRelay(relay) => Response::Relays(vec![service.get_descriptor(relay).await?]),
+        Request::ForwardToDirectory(request) => {
+            Response::Forwarded(service.forward_to_directory(request).await?)
+        }
         Request::GetFleet => Response::Fleet(service.backend.get_fleet()),
         Request::SampleRelays => Response::Relays(service.sample_relays().await),
         Request::GetTagKey { device, relay } => {
@@ -368,6 +371,7 @@ fn estimate_response_bytes(request: &Request) -> usize {
         Request::Account(AccountRequest::GetAccount) | Request::SampleRelays => 64 * 1024,
         // Less, so that a sender can query the members of a group concurrently.
         Request::GetKeys(_) | Request::GetRelay(_) | Request::GetFleet => 16 * 1024,
+        Request::ForwardToDirectory(_) => MAX_FRAME_BYTES,
         Request::GetTagKey { .. } => 4096,
         _ => 256,
     }

@@ -5,6 +5,7 @@ use std::sync::Arc;
 
 use vireo_directory_client::{DescriptorCache, DirectoryClient};
 use vireo_protocol::call::{self, AccountCall};
+use vireo_protocol::directory::{ForwardedRequest, ForwardedResponse};
 use vireo_protocol::{
     AccountId, AccountRequest, AccountResponse, ApiError, CommittedRoute, ErrorCode, FederationId,
     InitialSettings, MoveOrRecover, Placement, PlacementStatus, Receipt, RelayDescriptor, RelayId,
@@ -133,6 +134,14 @@ impl Service {
             .run_lookup(self.directory.look_up_route(account))
             .await?
             .ok_or_else(|| ApiError::new_not_registered(account))
+    }
+
+    pub(crate) async fn forward_to_directory(
+        &self,
+        request: ForwardedRequest,
+    ) -> Result<Box<Signed<ForwardedResponse>>, ApiError> {
+        request.decode_request()?;
+        self.anonymous_lookups.run_lookup(self.directory.execute_request(request)).await
     }
 
     pub(crate) async fn get_descriptor(
