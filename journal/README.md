@@ -86,6 +86,7 @@ time; [docs/](../docs/) describes the current one.
 - [Encryption: stale device lists, long gaps and first contact](encryption.md)
 - [Ephemeral messages](ephemeral-messages.md)
 - [Groups: membership and keys](groups.md)
+- [Addresses](addresses.md)
 - [The speed of the library, the CLI and the Python package](library-speed.md)
 - [Read receipts, and what a restored profile may fetch](read-receipts.md)
 - [The losses that remain, by the faults that they need](remaining-losses.md)

@@ -223,6 +223,16 @@ pub enum EntryKind {
         /// The key of its envelope.
         key: MessageKey,
     },
+    /// A valid binding gives a pinned address to another account, which only a faulty or restored directory
+    /// causes. The pin stays.
+    AddressConflict {
+        /// The address.
+        address: crate::Address,
+        /// The account to which it still resolves.
+        pinned: AccountId,
+        /// The other account.
+        claimant: AccountId,
+    },
 }
 
 impl EntryKind {

@@ -48,6 +48,9 @@ pub enum Error {
     /// This account's role in a group does not allow the call.
     #[error("{0}")]
     NotPermitted(String),
+    /// A link names another account than the directory or this device's pin.
+    #[error("{0}")]
+    AddressConflict(String),
     /// The client or session has been dropped.
     #[error("the client is closed")]
     Closed,
@@ -68,6 +71,7 @@ impl Error {
             Self::Cancelled => "cancelled",
             Self::UnknownGroup(_) => "unknown_group",
             Self::NotPermitted(_) => "not_permitted",
+            Self::AddressConflict(_) => "address_conflict",
             Self::Closed => "closed",
         }
         .to_owned()
@@ -85,6 +89,12 @@ impl Error {
             Self::Unreachable(_) => true,
             _ => false,
         }
+    }
+}
+
+impl From<vireo_protocol::InvalidAddress> for Error {
+    fn from(error: vireo_protocol::InvalidAddress) -> Self {
+        Self::InvalidArgument(error.to_string())
     }
 }
 

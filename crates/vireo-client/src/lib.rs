@@ -23,6 +23,7 @@
 
 #![cfg_attr(test, allow(clippy::disallowed_methods))]
 
+mod addresses;
 mod approvals;
 mod client;
 mod context;
@@ -91,7 +92,7 @@ pub use profile::groups::GroupStatus;
 #[cfg(feature = "test-device")]
 pub use test_device::TestDevice;
 pub use vireo_protocol::{
-    AccountId, AccountInfo, ApiError, CommittedRoute, Cursor, Device, DeviceId, ErrorCode,
-    ExpiryReason, MessageKey, MessageStatus, PlacementStatus, PushSubscription, RelayId,
-    StandbyPreferences, Timestamp,
+    AccountId, AccountInfo, Address, AddressLink, ApiError, CommittedRoute, Cursor, Device,
+    DeviceId, ErrorCode, ExpiryReason, MessageKey, MessageStatus, PlacementStatus,
+    PushSubscription, RelayId, StandbyPreferences, Timestamp,
 };

@@ -1,7 +1,8 @@
 //! Groups as UniFFI types, and the calls that change them.
 
-use vireo_client::{self as client, AccountId, ExpiryReason, GroupChangeKind, GroupStatus};
+use vireo_client::{self as client, ExpiryReason, GroupChangeKind, GroupStatus};
 
+use crate::addresses::resolve_accounts;
 use crate::messages::{SentStatus, convert_status};
 use crate::records::parse_text;
 use crate::{Client, Result};
@@ -14,7 +15,10 @@ impl Client {
     async fn create_group(&self, name: String, members: Vec<String>) -> Result<String> {
         self.0
             .run_call(|client| async move {
-                Ok(client.create_group(&name, &parse_accounts(&members)?).await?.to_string())
+                Ok(client
+                    .create_group(&name, &resolve_accounts(&client, members).await?)
+                    .await?
+                    .to_string())
             })
             .await
     }
@@ -37,7 +41,9 @@ impl Client {
     async fn add_members(&self, group: String, accounts: Vec<String>) -> Result<()> {
         self.0
             .run_call(|client| async move {
-                Ok(client.add_members(parse_text(&group)?, &parse_accounts(&accounts)?).await?)
+                Ok(client
+                    .add_members(parse_text(&group)?, &resolve_accounts(&client, accounts).await?)
+                    .await?)
             })
             .await
     }
@@ -46,7 +52,12 @@ impl Client {
     async fn remove_members(&self, group: String, accounts: Vec<String>) -> Result<()> {
         self.0
             .run_call(|client| async move {
-                Ok(client.remove_members(parse_text(&group)?, &parse_accounts(&accounts)?).await?)
+                Ok(client
+                    .remove_members(
+                        parse_text(&group)?,
+                        &resolve_accounts(&client, accounts).await?,
+                    )
+                    .await?)
             })
             .await
     }
@@ -55,7 +66,9 @@ impl Client {
     async fn set_admins(&self, group: String, admins: Vec<String>) -> Result<()> {
         self.0
             .run_call(|client| async move {
-                Ok(client.set_admins(parse_text(&group)?, &parse_accounts(&admins)?).await?)
+                Ok(client
+                    .set_admins(parse_text(&group)?, &resolve_accounts(&client, admins).await?)
+                    .await?)
             })
             .await
     }
@@ -167,8 +180,4 @@ impl From<client::MemberOutcome> for MemberOutcome {
         let (account, key) = (outcome.account.to_string(), outcome.key.map(|key| key.to_string()));
         Self { account, key, status, reason, detail }
     }
-}
-
-fn parse_accounts(texts: &[String]) -> Result<Vec<AccountId>> {
-    texts.iter().map(|text| parse_text(text)).collect()
 }

@@ -15,6 +15,7 @@ use crate::process::{ProcessLocal, run_call};
 pub(crate) struct ClientHandle {
     pub account: AccountId,
     pub device: DeviceId,
+    pub send_order: Arc<crate::addresses::SendOrder>,
     state: Arc<ProcessLocal<State>>,
 }
 
@@ -62,6 +63,6 @@ impl From<Client> for ClientHandle {
     fn from(client: Client) -> Self {
         let (account, device) = (client.account(), client.device());
         let state = State { client: Mutex::new(Some(client)), closed: CancellationToken::new() };
-        Self { account, device, state: Arc::new(state.into()) }
+        Self { account, device, send_order: Arc::default(), state: Arc::new(state.into()) }
     }
 }

@@ -1,6 +1,7 @@
 //! The UniFFI interface of `vireo-client`, from which the Python package is generated. It converts
 //! types and has no logic of its own.
 
+mod addresses;
 mod ephemerals;
 #[cfg(all(target_os = "linux", target_pointer_width = "64"))]
 mod file_locks;
@@ -17,8 +18,9 @@ use std::time::Duration;
 use futures_util::FutureExt;
 use futures_util::future::{BoxFuture, Shared, try_join_all};
 use parking_lot::Mutex;
-use vireo_client::{self as client, ConversationId, Cursor, PushSubscription, Scope};
+use vireo_client::{self as client, Cursor, PushSubscription, Scope};
 
+use crate::addresses::{look_up_account, resolve_account, resolve_conversation};
 use crate::ephemerals::EphemeralStream;
 use crate::handle::ClientHandle;
 use crate::messages::{Conversation, ConversationMessage, OutboxMessage};
@@ -91,7 +93,7 @@ impl Client {
         ClientHandle::create(recovery).await.map(Self)
     }
 
-    /// Returns the account's id, which is its permanent address.
+    /// Returns the account's permanent id.
     fn get_account_id(&self) -> String {
         self.0.account.to_string()
     }
@@ -122,19 +124,22 @@ impl Client {
         lifetime: Option<Duration>,
         is_silent: bool,
     ) -> Result<Outcome> {
+        let order = self.0.send_order.clone();
         self.0
             .run_call(|client| async move {
                 let draft = Draft { recipient, content, idempotency_key, lifetime, is_silent };
-                Ok(client.send(draft.try_into()?).await?.into())
+                let outgoing = order.enqueue_drafts(&client, vec![draft]).await?.pop();
+                Ok(outgoing.ok_or(client::Error::Closed)?.wait_until_saved().await?.into())
             })
             .await
     }
 
     /// Sends `drafts`, to any recipients, pipelined and in order. Returns one result for each.
     async fn send_batch(&self, drafts: Vec<Draft>) -> Result<Vec<SendResult>> {
+        let order = self.0.send_order.clone();
         self.0
             .run_call(|client| async move {
-                let outgoing = client.enqueue(convert_drafts(drafts)?).await?;
+                let outgoing = order.enqueue_drafts(&client, drafts).await?;
                 let mut results = Vec::new();
                 for outgoing in outgoing {
                     results.push(outgoing.wait_until_saved().await.into());
@@ -149,9 +154,10 @@ impl Client {
     /// Returns the outbox id of each draft, or `None` if its idempotency key conflicts or this account may
     /// not send to its group.
     async fn enqueue(&self, drafts: Vec<Draft>) -> Result<Vec<Option<u64>>> {
+        let order = self.0.send_order.clone();
         self.0
             .run_call(|client| async move {
-                let outgoing = client.enqueue(convert_drafts(drafts)?).await?;
+                let outgoing = order.enqueue_drafts(&client, drafts).await?;
                 Ok(outgoing.iter().map(client::Outgoing::outbox_id).collect())
             })
             .await
@@ -163,7 +169,7 @@ impl Client {
         self.0
             .run_call(|client| async move {
                 Ok(client
-                    .send_ephemeral(parse_text::<ConversationId>(&recipient)?, content)
+                    .send_ephemeral(resolve_conversation(&client, recipient).await?, content)
                     .await?)
             })
             .await
@@ -200,7 +206,7 @@ impl Client {
         self.0
             .run_call(|client| async move {
                 let (contact, before) = (
-                    parse_text::<ConversationId>(&contact)?,
+                    resolve_conversation(&client, contact).await?,
                     before.as_deref().map(parse_text).transpose()?,
                 );
                 let page = client.read_conversation(contact, before, limit as usize).await?;
@@ -234,7 +240,7 @@ impl Client {
     async fn mark_read(&self, contact: String, through: Option<Cursor>) -> Result<()> {
         self.0
             .run_call(|client| async move {
-                Ok(client.mark_read(parse_text::<ConversationId>(&contact)?, through).await?)
+                Ok(client.mark_read(resolve_conversation(&client, contact).await?, through).await?)
             })
             .await
     }
@@ -444,7 +450,7 @@ impl Client {
     async fn report_sender(&self, sender: String, reason: String) -> Result<()> {
         self.0
             .run_call(|client| async move {
-                Ok(client.report_sender(parse_text(&sender)?, &reason).await?)
+                Ok(client.report_sender(resolve_account(&client, sender).await?, &reason).await?)
             })
             .await
     }
@@ -453,7 +459,7 @@ impl Client {
     async fn set_blocked(&self, sender: String, blocked: bool) -> Result<()> {
         self.0
             .run_call(|client| async move {
-                Ok(client.set_blocked(parse_text(&sender)?, blocked).await?)
+                Ok(client.set_blocked(resolve_account(&client, sender).await?, blocked).await?)
             })
             .await
     }
@@ -480,7 +486,7 @@ impl Client {
     async fn set_contact(&self, name: String, account: String) -> Result<()> {
         self.0
             .run_call(|client| async move {
-                Ok(client.set_contact(&name, parse_text(&account)?).await?)
+                Ok(client.set_contact(&name, resolve_account(&client, account).await?).await?)
             })
             .await
     }
@@ -564,7 +570,7 @@ impl LinkRequest {
     /// Creates a profile for a new device of `account`; `relay_url` is any relay of its federation.
     #[uniffi::constructor]
     async fn create(directory: String, relay_url: String, account: String) -> Result<Self> {
-        let account = parse_text(&account)?;
+        let account = look_up_account(relay_url.clone(), account).await?;
         let request = run_call(async move {
             client::Client::request_link(directory, &relay_url, account, &drop).await
         })
@@ -586,8 +592,4 @@ impl LinkRequest {
     async fn wait_for_approval(&self) -> Result<Client> {
         self.approval.run_call(|approval| async { Ok(Client(approval.await?)) }).await
     }
-}
-
-fn convert_drafts(drafts: Vec<Draft>) -> Result<Vec<client::Draft>> {
-    drafts.into_iter().map(Draft::try_into).collect()
 }

@@ -122,6 +122,12 @@ pub(crate) struct Conversation {
     last_message: ConversationMessage,
     /// The received messages after the last `mark_read`.
     unread_count: u64,
+    /// The pinned address of the other account.
+    #[uniffi(default = None)]
+    address: Option<String>,
+    /// Whether only the other account has written, and the user has neither accepted nor named it.
+    #[uniffi(default = false)]
+    is_request: bool,
 }
 
 impl From<client::Conversation> for Conversation {
@@ -130,6 +136,8 @@ impl From<client::Conversation> for Conversation {
             contact: conversation.contact.to_string(),
             last_message: conversation.last_message.into(),
             unread_count: conversation.unread_count,
+            address: conversation.address.map(|address| address.to_string()),
+            is_request: conversation.is_request,
         }
     }
 }

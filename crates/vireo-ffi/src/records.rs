@@ -197,6 +197,7 @@ pub(crate) enum EntryKind {
     GroupChanged,
     GroupMessagesMissing,
     GroupMessageRefused,
+    AddressConflict,
 }
 
 /// One position of the timeline.
@@ -212,7 +213,8 @@ pub(crate) struct Entry {
     /// The message from this account, for the kinds `Expired` and `Unknown`.
     outcome: Option<Outcome>,
     /// That message's recipient, the linked or sending device, why a message is unreadable or failed, the first
-    /// dropped position, the new home, the scope of a deletion, or the name of an invitation's group.
+    /// dropped position, the new home, the scope of a deletion, the name of an invitation's group, or the address that
+    /// `sender` claims while it is pinned to `recipient`.
     detail: Option<String>,
     /// The sender of the message or the invitation that the entry concerns. It is unverified for `Unreadable`.
     #[uniffi(default = None)]
@@ -275,6 +277,9 @@ impl From<client::Entry> for Entry {
             client::EntryKind::SentMessagesMissing { key, .. } => (None, None, Some(key)),
             client::EntryKind::Resent { recipient, .. } => (None, Some(recipient), None),
             client::EntryKind::GroupInvitation { inviter, .. } => (Some(inviter), None, None),
+            client::EntryKind::AddressConflict { pinned, claimant, .. } => {
+                (Some(claimant), Some(pinned), None)
+            }
             client::EntryKind::Deleted { sender, key, .. } => (Some(sender), None, key),
             _ => (None, None, None),
         };
@@ -369,6 +374,9 @@ impl From<client::Entry> for Entry {
                 (EntryKind::GroupMessagesMissing, None)
             }
             client::EntryKind::GroupMessageRefused { .. } => (EntryKind::GroupMessageRefused, None),
+            client::EntryKind::AddressConflict { address, .. } => {
+                (EntryKind::AddressConflict, Some(address.to_string()))
+            }
             client::EntryKind::Control => (EntryKind::Control, None),
         };
         Self {

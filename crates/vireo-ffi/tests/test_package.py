@@ -97,6 +97,26 @@ class PackageTest(unittest.IsolatedAsyncioTestCase):
         )
         self.assertEqual((await bob.get_group(group)).status, vireo.GroupStatus.REMOVED)
 
+    async def test_address_replaces_an_id_and_keeps_concurrent_sends_in_order(self) -> None:
+        alice, bob = await self.create_client("alice", 0), await self.create_client("bob", 1)
+        self.assertEqual(await alice.claim_address("Alice"), "alice@relay-0.test")
+        address = await bob.claim_address("bob")
+        contents = [str(index).encode() for index in range(200)]
+        await asyncio.gather(*(alice.send(address, content) for content in contents))
+        messages = (entry.message async for entry in vireo.stream_timeline(bob) if entry.message)
+        self.assertEqual([(await anext(messages)).content for _ in contents], contents)
+        [conversation] = await bob.list_conversations()
+        self.assertEqual(
+            (conversation.address, conversation.is_request), ("alice@relay-0.test", True)
+        )
+        await bob.accept_contact("alice@relay-0.test")
+        self.assertFalse((await bob.list_conversations())[0].is_request)
+        group = await alice.get_group(await alice.create_group("team", [address]))
+        self.assertIn(bob.get_account_id(), group.members)
+        with self.assertRaises(vireo.Error.Failed) as context:
+            await alice.send("nobody@relay-0.test", b"text")
+        self.assertEqual(context.exception.code, "not_found")
+
     async def test_stream_continues_after_a_timeout(self) -> None:
         alice = await self.create_client("alice", 0)
         timeline = vireo.stream_timeline(alice)

@@ -14,6 +14,7 @@ use serde_json::{Value, json};
 use vireo_cluster::{Cluster, ClusterSpec, FleetSpec, Node};
 use vireo_protocol::SecretKey;
 
+use crate::directory::Administrator;
 use crate::{error::CodedError, output::Output, signals::create_shutdown_token};
 
 const EXIT_POLL_INTERVAL: Duration = Duration::from_millis(50);
@@ -99,6 +100,13 @@ async fn supervise_cluster(
 ) -> Result<()> {
     cluster.start().await?;
     cluster.wait_until_mirrored().await?;
+    let choose_domain = |id| {
+        let index = cluster.relays().iter().position(|relay| relay.id == id);
+        index.map_or(FLEET_DOMAIN.to_owned(), format_domain).parse().expect("the domain is valid")
+    };
+    let administrator = Administrator::new(&cluster.directory_nodes()[0].config_path, output)?;
+    administrator.assign_domains(choose_domain).await?;
+    drop(administrator);
     let description = describe_cluster(cluster)?;
     vireo_cluster::replace_file(description_path, format!("{description:#}\n"))?;
     let relays = cluster.relays().iter().enumerate();
@@ -114,7 +122,7 @@ async fn supervise_cluster(
         .collect();
     output.print_result(&description, lines.join("\n"))?;
     output.print_note(format_args!(
-        "\nThe federation is ready; {} describes it. Ctrl-C stops it. In another terminal:\n  vireo --profile alice account create --relay {}",
+        "\nThe federation is ready; {} describes it. Ctrl-C stops it. In another terminal:\n  vireo --profile alice account create --name alice --relay {}",
         description_path.display(),
         cluster.relays()[0].url
     ));
@@ -144,8 +152,8 @@ fn describe_cluster(cluster: &Cluster) -> Result<Value> {
     let describe_nodes =
         |nodes: &[Arc<Node>]| nodes.iter().map(describe_node).collect::<Result<Vec<_>>>();
     let mut relays = Vec::new();
-    for relay in cluster.relays() {
-        relays.push(json!({ "id": relay.id, "url": relay.url, "urls": relay.urls, "nodes": describe_nodes(&relay.nodes)? }));
+    for (index, relay) in cluster.relays().iter().enumerate() {
+        relays.push(json!({ "id": relay.id, "domain": format_domain(index), "url": relay.url, "urls": relay.urls, "nodes": describe_nodes(&relay.nodes)? }));
     }
     let mut description =
         json!({ "directory": describe_nodes(cluster.directory_nodes())?, "relays": relays });
@@ -161,11 +169,16 @@ fn describe_cluster(cluster: &Cluster) -> Result<Value> {
             Vec::from_iter((0..).map_while(describe_machine)),
             fleet.config_path.to_string_lossy(),
         );
-        description["fleet"] =
-            json!({ "id": fleet.id, "url": fleet.url, "config": config, "machines": machines });
+        description["fleet"] = json!({ "id": fleet.id, "domain": FLEET_DOMAIN, "url": fleet.url, "config": config, "machines": machines });
     }
     Ok(description)
 }
+
+fn format_domain(relay_index: usize) -> String {
+    format!("relay-{relay_index}.test")
+}
+
+const FLEET_DOMAIN: &str = "fleet.test";
 
 /// The description exists only while the federation is ready, so scripts can wait for it.
 fn remove_description(path: &Path) -> Result<()> {

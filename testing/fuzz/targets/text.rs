@@ -15,6 +15,10 @@ libfuzzer_sys::fuzz_target!(|text: &str| {
     check_text::<MessageKey>(text);
     check_text::<RelayUrl>(text);
     check_text::<LinkCode>(text);
+    check_text::<Address>(text);
+    check_text::<AddressLink>(text);
+    check_text::<Domain>(text);
+    check_json::<Address>(text);
     check_json::<Envelope>(text);
     check_json::<CommittedRoute>(text);
     check_json::<Signed<DeviceList>>(text);

@@ -1,6 +1,7 @@
 //! The encrypted client library and the user commands.
 
 mod account_state;
+mod addresses;
 mod approvals;
 mod archives;
 mod block_history;

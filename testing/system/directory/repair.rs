@@ -211,12 +211,12 @@ async fn only_evidence_that_the_directory_has_signed_stops_or_changes_it() {
     assert_eq!(get_refusal_code(result), ErrorCode::InvalidSignature);
 }
 
-pub(super) async fn wait_for_repair(node: &Node, expected: Value) {
+pub(crate) async fn wait_for_repair(node: &Node, expected: Value) {
     wait_until(async || run_command(node, &["repair"]).await.lines.first() == Some(&expected))
         .await;
 }
 
-pub(super) async fn run_command(node: &Node, arguments: &[&str]) -> CliOutput {
+pub(crate) async fn run_command(node: &Node, arguments: &[&str]) -> CliOutput {
     let config = ["--config", node.config_path.to_str().unwrap()];
     run_cli(&[&["directory"], arguments, &config].concat(), "").await
 }

@@ -280,16 +280,16 @@ async fn start_without_mirrors() -> TestFederation {
     .await
 }
 
-pub(super) fn get_directory_node(federation: &TestFederation) -> &Node {
+pub(crate) fn get_directory_node(federation: &TestFederation) -> &Node {
     &federation.cluster().directory_nodes()[0]
 }
 
-pub(super) async fn write_backup(node: &Node) {
+pub(crate) async fn write_backup(node: &Node) {
     let path = node.root_directory.join("backup");
     run_command(node, &["backup", path.to_str().unwrap()]).await.expect_success();
 }
 
-pub(super) async fn restore_backup(node: &Node) {
+pub(crate) async fn restore_backup(node: &Node) {
     node.kill().await.unwrap();
     copy_directory(&node.root_directory.join("backup"), &node.data_directory).unwrap();
     run_command(node, &["force-bootstrap", "--yes"]).await.expect_success();
@@ -297,7 +297,7 @@ pub(super) async fn restore_backup(node: &Node) {
 }
 
 /// Ends the repair with the reports of `running`.
-pub(super) async fn skip_all_except(node: &Node, running: RelayId) {
+pub(crate) async fn skip_all_except(node: &Node, running: RelayId) {
     skip_snapshots_except(node, running).await;
     wait_for_repair(node, json!({ "stage": null, "missing_relays": [] })).await;
 }

@@ -163,6 +163,11 @@ pub fn forward_to_directory(request: ForwardedRequest) -> Call<Box<Signed<Forwar
     Call { request: Request::ForwardToDirectory(request), parse_response: Response::into_forwarded }
 }
 
+/// [`Request::ClaimAddress`].
+pub fn claim_address(claim: Signed<crate::AddressClaim>) -> Call<Box<crate::AddressBinding>> {
+    Call { request: Request::ClaimAddress(claim), parse_response: Response::into_address }
+}
+
 /// [`Request::SampleRelays`].
 pub fn sample_relays() -> Call<Vec<Signed<RelayDescriptor>>> {
     Call { request: Request::SampleRelays, parse_response: Response::into_relays }
@@ -220,5 +225,6 @@ define_parsers! {
     into_forwarded -> Box<Signed<ForwardedResponse>> {
         "Forwarded", Self::Forwarded(response) => response
     }
+    into_address -> Box<crate::AddressBinding> { "Address", Self::Address(binding) => binding }
     into_time -> Timestamp { "Time", Self::Time(time) => time }
 }

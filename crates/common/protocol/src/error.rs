@@ -41,6 +41,11 @@ impl ApiError {
         )
     }
 
+    /// Creates the error for an address of another account.
+    pub fn new_address_taken(address: &crate::Address) -> Self {
+        Self::new(ErrorCode::AddressTaken, format!("{address} is taken; choose another name"))
+    }
+
     /// Attaches the account's newer route.
     pub fn with_route(self, route: CommittedRoute) -> Self {
         Self { route: Some(Box::new(route)), ..self }
@@ -142,6 +147,8 @@ pub enum ErrorCode {
     /// The home's operator has suspended the account, which can still read and move. Needs protocol
     /// version 4.
     AccountSuspended,
+    /// The address belongs to another account. Needs protocol version 4.
+    AddressTaken,
 }
 
 impl ErrorCode {

@@ -5,6 +5,7 @@
 //! [`Extensions`]. `docs/protocol.md` is the specification.
 
 pub mod account_rows;
+mod address;
 pub mod call;
 mod client;
 mod devices;
@@ -40,6 +41,7 @@ mod verification;
 mod version;
 mod version_3;
 
+pub use address::*;
 pub use client::*;
 pub use devices::*;
 pub use encoding::*;

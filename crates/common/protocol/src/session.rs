@@ -88,6 +88,9 @@ pub enum Request {
     GetFleet,
     /// Passes a request to the directory; needs no login. Needs protocol version 4. Answered with `Forwarded`.
     ForwardToDirectory(ForwardedRequest),
+    /// Binds an address of the relay's domain to the logged-in account. Needs protocol version 4.
+    /// Answered with `Address`.
+    ClaimAddress(Signed<crate::AddressClaim>),
 }
 
 /// An account's complaint about another, from which it has received a message.
@@ -129,6 +132,8 @@ pub enum Response {
     Fleet(Option<Signed<FleetRecord>>),
     /// The directory's response.
     Forwarded(Box<Signed<ForwardedResponse>>),
+    /// The binding of the account's address.
+    Address(Box<crate::AddressBinding>),
 }
 
 /// A frame from a relay.

@@ -1,7 +1,7 @@
 //! The reasons for which a request fails.
 
 use vireo_mirror_rules::InvalidSegment;
-use vireo_protocol::{ApiError, ErrorCode, InvalidSignature, RelayId};
+use vireo_protocol::{AccountId, Address, ApiError, ErrorCode, InvalidSignature, RelayId};
 use vireo_state::ReadError;
 
 /// Why a request has no effect. The caller rolls back its writes.
@@ -84,6 +84,14 @@ pub enum RequestError {
          is declared lost with `vireo directory declare-lost --with-mirrors`"
     )]
     ReturnHeld(RelayId),
+    #[error("{relay} is not the home of {account}")]
+    NotHome { relay: RelayId, account: AccountId },
+    #[error("{address} is not in the domain of {relay}")]
+    ForeignDomain { relay: RelayId, address: Address },
+    #[error("{0} is taken")]
+    AddressTaken(Address),
+    #[error("the account already has the address {0}, which is permanent")]
+    AccountHasAddress(Address),
     #[error(transparent)]
     LimitExceeded(ApiError),
     #[error(transparent)]
@@ -109,6 +117,8 @@ impl From<RequestError> for ApiError {
                 ErrorCode::RateLimited
             }
             RequestError::OutdatedSettings => ErrorCode::StaleIncarnation,
+            RequestError::AddressTaken(address) => return Self::new_address_taken(&address),
+            RequestError::NotHome { .. } => ErrorCode::Moving,
             RequestError::UnknownRelay(_) => ErrorCode::NotFound,
             RequestError::InvalidSegment(_)
             | RequestError::RelayRunning(_)
@@ -125,6 +135,8 @@ impl From<RequestError> for ApiError {
             | RequestError::ExporterNotRunning(_)
             | RequestError::UnknownMirror { .. }
             | RequestError::SmallOrderId(_)
+            | RequestError::ForeignDomain { .. }
+            | RequestError::AccountHasAddress(_)
             | RequestError::ForeignDescriptor { .. } => ErrorCode::InvalidRequest,
             // The client repeats the request at another node.
             RequestError::Read(_) | RequestError::Repairing | RequestError::Unconfirmed => {

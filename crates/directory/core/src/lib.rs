@@ -4,6 +4,7 @@
 //! A node answers [`queries`] from its applied state. The leader runs each write as a
 //! [`Transaction`] of its [`Leader`]. The node and the simulator supply the state and the [`Host`].
 
+mod addresses;
 mod audit_log;
 mod claim_delay;
 mod closing;
@@ -42,6 +43,7 @@ mod voter_clocks;
 mod wait_reasons;
 mod witnesses;
 
+pub use addresses::{is_binding_lost, read_account_binding, read_binding, read_domain};
 pub use audit_log::{read_audit_log, read_audit_sequence};
 pub use closures::read_closure;
 pub use device_lists::read_device_list;

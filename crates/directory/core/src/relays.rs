@@ -66,6 +66,7 @@ impl Transaction<'_> {
         if let Some(successor) = successor {
             self.authorize_relay(successor)?;
             self.copy_closing_state(relay, successor)?;
+            self.copy_domain(relay, successor)?;
         }
         self.set_admission(relay, Admission::Decommissioned)
     }

@@ -9,8 +9,8 @@ use vireo_protocol::directory::{
 use vireo_protocol::mirror::MirrorRegister;
 use vireo_protocol::takeover::{Deposit, ExportOffer, Takeover, TakeoverId};
 use vireo_protocol::{
-    AccountClosure, AccountId, CommittedRoute, DeviceList, Receipt, Register, RelayDescriptor,
-    RelayId, Route, Signed, Timestamp,
+    AccountClosure, AccountId, CommittedRoute, DeviceList, Domain, Receipt, Register,
+    RelayDescriptor, RelayId, Route, Signed, Timestamp,
 };
 use vireo_state::prefixes::directory as prefixes;
 use vireo_state::{Key, ReadError, RowSource};
@@ -23,6 +23,7 @@ pub(crate) const DEVICE_LISTS: Key<(Signed<DeviceList>, Timestamp)> =
 /// Each with the time at which the token bucket of its writes is full again.
 pub(crate) const SETTINGS: Key<(Signed<SealedSettings>, Timestamp)> = Key::new(prefixes::SETTINGS);
 pub(crate) const RELAYS: Key<RelayRow> = Key::new(prefixes::RELAYS);
+pub(crate) const DOMAINS: Key<DomainRow> = Key::new(prefixes::DOMAINS);
 pub(crate) const CLOSING_RELAYS: Key<u32> = Key::new(prefixes::CLOSING_RELAYS);
 pub(crate) const RELAY_COUNT: Key<usize> = Key::new(prefixes::RELAY_COUNT);
 pub(crate) const RECEIPTS: Key<Signed<Receipt>> = Key::new(prefixes::RECEIPTS);
@@ -89,6 +90,13 @@ impl RelayRow {
             TAKEOVERS.join(&relay.0).read(source)?.and_then(|takeover| takeover.exporter);
         Ok(RelayRecord { relay, admission, descriptor, is_closing, exporter })
     }
+}
+
+#[derive(Serialize, Deserialize)]
+pub(crate) struct DomainRow {
+    /// The number of the decision.
+    pub sequence: u64,
+    pub domain: Domain,
 }
 
 /// The part of a [`Register`] that is stored for each account.
@@ -164,7 +172,7 @@ pub(crate) struct SnapshotContent {
 }
 
 /// Follows the [`SnapshotContent`] in a relay's copy, unless an earlier release has signed that.
-/// The relay's [`ROLLBACK_EVIDENCE`] comes last, if it has any.
+/// The relay's [`ROLLBACK_EVIDENCE`] and [`DomainRow`] come last, if it has them.
 #[derive(Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct SnapshotExtension {
     /// The sequence number of the decision that last changed the other fields.

@@ -29,9 +29,11 @@ pub fn read_snapshots(
     }
     let convert_row = |(_, SnapshotRow { relay, sequence, content })| {
         let extension = SNAPSHOT_EXTENSIONS.join(&relay.0).read(source)?.unwrap_or_default();
-        let content = match ROLLBACK_EVIDENCE.join(&relay.0).read(source)? {
-            Some(evidence) => encode(&(content, extension, Some(evidence))),
-            None => encode(&(content, extension)),
+        let evidence = ROLLBACK_EVIDENCE.join(&relay.0).read(source)?;
+        let content = match (evidence, DOMAINS.join(&relay.0).read(source)?) {
+            (evidence, Some(domain)) => encode(&(content, extension, evidence, Some(domain))),
+            (Some(evidence), None) => encode(&(content, extension, Some(evidence))),
+            (None, None) => encode(&(content, extension)),
         };
         Ok::<_, ReadError>(RelaySnapshot { federation, relay, sequence, content: content.into() })
     };
@@ -70,11 +72,17 @@ pub fn is_segment_current(snapshot: &RelaySnapshot, epoch: u64) -> bool {
 /// Relays still store the shorter snapshots that earlier releases have signed.
 fn decode_snapshot(
     RelaySnapshot { content, .. }: &RelaySnapshot,
-) -> Result<(SnapshotContent, SnapshotExtension, Option<Signed<Receipt>>), ReadError> {
+) -> Result<SnapshotParts, ReadError> {
     decode_row(content)
-        .or_else(|_| decode_row(content).map(|(row, extension)| (row, extension, None)))
-        .or_else(|_| decode_row(content).map(|row| (row, Default::default(), None)))
+        .or_else(|_| {
+            decode_row(content).map(|(row, extension, evidence)| (row, extension, evidence, None))
+        })
+        .or_else(|_| decode_row(content).map(|(row, extension)| (row, extension, None, None)))
+        .or_else(|_| decode_row(content).map(|row| (row, Default::default(), None, None)))
 }
+
+type SnapshotParts =
+    (SnapshotContent, SnapshotExtension, Option<Signed<Receipt>>, Option<DomainRow>);
 
 impl Transaction<'_> {
     /// Replaces the snapshot of `relay` if its rows have changed.
@@ -84,8 +92,14 @@ impl Transaction<'_> {
         self.write_snapshot(relay, content, has_new_extension)
     }
 
+    /// Gives the snapshot of `relay` a new sequence number, so that the other relays read it again.
+    pub(crate) fn replace_snapshot(&mut self, relay: RelayId) -> Result<(), ReadError> {
+        let content = self.build_snapshot(relay)?;
+        content.map_or(Ok(()), |content| self.write_snapshot(relay, content, true))
+    }
+
     pub(crate) fn merge_snapshot(&mut self, snapshot: &RelaySnapshot) -> Result<(), RequestError> {
-        let (content, extension, evidence) = decode_snapshot(snapshot)?;
+        let (content, extension, evidence, domain) = decode_snapshot(snapshot)?;
         let stored = self.build_snapshot(snapshot.relay)?;
         let is_void = stored.as_ref().is_some_and(|stored| stored.generation > content.generation);
         self.merge_content(snapshot.relay, content, stored)?;
@@ -93,6 +107,9 @@ impl Transaction<'_> {
             for prefix in [ROLLBACK_EVIDENCE, RECEIPTS] {
                 self.merge_receipt(&prefix, snapshot.relay, &evidence)?;
             }
+        }
+        if let Some(domain) = domain.filter(|_| !is_void) {
+            self.merge_domain(snapshot.relay, domain)?;
         }
         if is_void { Ok(()) } else { self.merge_extension(snapshot.relay, extension) }
     }

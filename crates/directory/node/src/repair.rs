@@ -138,6 +138,7 @@ impl Service {
                 request,
                 Request::MirrorOperation(_)
                     | Request::SetExportConsent(_)
+                    | Request::BindAddress(_)
                     | Request::PublishDescriptor(_)
             );
         let result = match self.admit_request(&request).await {

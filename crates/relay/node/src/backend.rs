@@ -8,9 +8,9 @@ use futures_util::future::BoxFuture;
 use tokio::time::{Instant, sleep, timeout_at};
 use vireo_core::{Input, RequestId};
 use vireo_protocol::{
-    AccountId, AccountRequest, ApiError, DeviceId, EncryptedTagKey, Ephemeral, ErrorCode,
-    FleetRecord, InitialSettings, KeyBundle, KeyQuery, MoveOrRecover, Placement, Receipt, RelayId,
-    RelayInfo, Report, Signed, Timestamp,
+    AccountId, AccountRequest, AddressBinding, AddressClaim, ApiError, DeviceId, EncryptedTagKey,
+    Ephemeral, ErrorCode, FleetRecord, InitialSettings, KeyBundle, KeyQuery, MoveOrRecover,
+    Placement, Receipt, RelayId, RelayInfo, Report, Signed, Timestamp,
 };
 use vireo_transport::LINK_MONITOR;
 
@@ -154,6 +154,13 @@ impl Backend for Relay {
         report: Report,
     ) -> BoxFuture<'_, Result<(), ApiError>> {
         Box::pin(async move { self.get_serving_leader()?.report_sender(reporter, report).await })
+    }
+
+    fn grant_address(
+        &self,
+        claim: Signed<AddressClaim>,
+    ) -> BoxFuture<'_, Result<AddressBinding, ApiError>> {
+        Box::pin(async { self.get_serving_leader()?.grant_address(claim).await })
     }
 
     fn get_receipt(&self) -> Option<Signed<Receipt>> {

@@ -24,6 +24,7 @@ use vireo_protocol::{
 use vireo_storage::{Database, Reader, StoreError, read_checked_file, write_checked_file};
 
 use crate::Relay;
+use crate::addresses::report_addresses;
 use crate::drain::{DrainHost, LeaderDrainHost};
 
 /// The evidence of this node, in memory and on disk.
@@ -226,6 +227,7 @@ impl Relay {
             RepairStage::Routes => {
                 self.report_own_routes().await?;
                 report_device_lists(self.replica.database(), &self.directory).await?;
+                report_addresses(self.replica.database(), &self.directory).await?;
                 self.report_exported_routes(report.generation).await?
             }
         }

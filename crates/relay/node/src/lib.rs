@@ -3,6 +3,7 @@
 //! A `Relay` lives as long as the process. A `Leader` lives while the node leads, and owns the
 //! partitions and the peer links.
 
+mod addresses;
 pub mod admin;
 pub mod api;
 mod backend;

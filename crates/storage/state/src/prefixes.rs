@@ -39,6 +39,8 @@ pub mod relay {
         RESTRICTIONS = Records, [0xf2];
         /// By reported account and reporter.
         ABUSE_REPORTS = Records, [0xf3];
+        /// By the digest of an address that the relay has granted.
+        ADDRESSES = Records, [0xf8, b'a'];
         /// One row: the progress of the pass that applies the retention of accounts.
         RETENTION_PASS = Records, [0xf8, b'R'];
         /// One row: `drain.successors`, for an exporter.
@@ -178,6 +180,12 @@ pub mod directory {
         CLOSURES = Records, *b"z";
         /// By account id.
         SETTINGS = Records, *b"Z";
+        /// By relay id.
+        DOMAINS = Queues, *b"D";
+        /// By the digest of an address.
+        ADDRESSES = Records, *b"@";
+        /// By account id: the digest of its address.
+        ACCOUNT_ADDRESSES = Records, *b"A";
     }
 }
 

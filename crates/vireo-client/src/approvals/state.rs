@@ -1,14 +1,15 @@
 //! Encrypts and stores the state that a linked device inherits.
 
 use rusqlite::Connection;
-use vireo_protocol::{Message, Prekey, Timestamp, decode};
+use vireo_protocol::{ApiError, Message, Prekey, Timestamp, decode};
 
+use crate::addresses::{create_sender_notice, read_address_notice, seal_address_notice};
 use crate::crypto::inheritance::InheritedState;
 use crate::crypto::opener::{OpenError, Opener};
 use crate::crypto::sealer::{Sealer, Sender};
 use crate::omitted_copies::{AddedAt, add_copy_target};
 use crate::payload::Purpose;
-use crate::peer::Recipient;
+use crate::peer::{Peer, Recipient};
 use crate::profile::outbox::{RowId, insert_draft};
 use crate::profile::properties::Property;
 use crate::repair::Repairs;
@@ -45,6 +46,13 @@ pub(crate) fn seal_inherited_state(
     for (part_index, part) in state.chunks(MAX_CONTENT_BYTES).enumerate() {
         id = insert_draft(database, &Draft::new(sender.account, ""))??;
         let purpose = Purpose::DeviceLink { device, part_index, part_count };
+        if let Some(notice) = create_sender_notice(database, sender.account, part.len())? {
+            sealer.add_extension(seal_address_notice(
+                sealer.get_flow(sender.account),
+                &[code.device],
+                &notice,
+            ));
+        }
         sealer.encrypt_row(id, sender.account, &[code.device], purpose, part)?;
     }
     sealer.store_changes()?;
@@ -65,7 +73,16 @@ pub(crate) fn open_inherited_state(
     let mut bytes = Vec::new();
     for part in parts {
         match opener.decrypt_message(part) {
-            Ok(content) => bytes.extend(content),
+            Ok(content) => {
+                bytes.extend(content);
+                let peer = Peer { account: part.flow.sender, device: part.flow.device };
+                read_address_notice(
+                    database,
+                    recipient,
+                    peer,
+                    &decode(&part.ciphertext).map_err(ApiError::from)?,
+                )?;
+            }
             Err(OpenError::Unreadable(reason)) => return Err(create_error(reason)),
             Err(OpenError::Profile(error)) => return Err(error),
         }

@@ -136,6 +136,7 @@ pub(crate) async fn prepare_import(
     let profile =
         IncompleteProfile::create(options, Some(account_key.to_id()), Some(account_seed)).await?;
     let store = profile.profile.write(move |database| {
+        crate::addresses::UnknownOwnAddress.store(database)?;
         route.map_or(Ok(()), |route| store_committed_route(database, route))?;
         if let (Some(policy), None) = (policy, StandbyPolicy::load(database)?) {
             policy.store(database)?;

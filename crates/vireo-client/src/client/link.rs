@@ -86,6 +86,7 @@ impl Client {
                     break record.has_account_key;
                 }
             };
+            self.context.update_addresses(|_| Ok(())).await?;
             // The new device cannot decrypt the record that the directory has.
             self.context.record_settings().await?;
             let detail = match (has_account_key, share_account_key) {

@@ -1,6 +1,7 @@
 //! Opening and closing a client.
 
 mod account;
+mod addresses;
 mod archive;
 mod closure;
 mod contacts;
@@ -75,7 +76,7 @@ impl Client {
         Self::start(profile, session).await
     }
 
-    /// Returns the account's id, which is its permanent address.
+    /// Returns the account's permanent id.
     pub fn account(&self) -> AccountId {
         self.context.account
     }
@@ -215,6 +216,7 @@ impl Client {
         tasks.spawn(context.clone().run_forwarder_updates());
         tasks.spawn(context.clone().run_tag_key_storage());
         tasks.spawn(context.clone().run_device_records());
+        tasks.spawn(context.clone().run_address_presentations());
         let client = Self { context, outbox, inbox: Arc::default(), _tasks: Arc::new(tasks) };
         if has_group_messages {
             client.start_inbox();

@@ -3,9 +3,10 @@
 use std::collections::BTreeSet;
 
 use rusqlite::Connection;
-use vireo_protocol::{AccountId, Cursor};
+use vireo_protocol::{AccountId, Address, Cursor};
 
 use super::reading::Page;
+use crate::addresses::{find_address, is_contact_accepted};
 use crate::peer::Recipient;
 use crate::profile::history::load_cursor;
 use crate::profile::sql::Statements;
@@ -21,6 +22,10 @@ pub struct Conversation {
     pub last_message: ConversationMessage,
     /// The received messages after the cursor of the last `mark_read`.
     pub unread_count: u64,
+    /// The pinned address of the other account.
+    pub address: Option<Address>,
+    /// Whether only the other account has written, and the user has neither accepted nor named it.
+    pub is_request: bool,
 }
 
 pub(crate) fn list_conversations(
@@ -55,6 +60,10 @@ pub(crate) fn list_conversations(
                 contact: contact.into(),
                 last_message,
                 unread_count,
+                address: find_address(database, contact)?,
+                is_request: contact != own.account
+                    && crate::GroupId::from_address(contact).is_none()
+                    && !is_contact_accepted(database, contact)?,
             });
         }
     }

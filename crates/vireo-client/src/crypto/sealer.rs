@@ -358,7 +358,7 @@ impl<'a> Sealer<'a> {
         self.last_key.store(self.database).map(|()| keys)
     }
 
-    fn get_flow(&self, recipient: AccountId) -> FlowId {
+    pub fn get_flow(&self, recipient: AccountId) -> FlowId {
         FlowId { sender: self.sender.account, device: self.sender.device_key.to_id(), recipient }
     }
 

@@ -1,5 +1,6 @@
 //! Keeps prekeys, revocations, settings, the standby policy and the stored location current.
 
+mod addresses;
 mod approvals;
 pub(crate) mod devices;
 mod expiry;
@@ -101,6 +102,7 @@ impl Context {
         self.raise_list_version(info).await?;
         self.maintain_identity_key(info).await?;
         self.finish_approvals(info).await?;
+        self.update_addresses(|_| Ok(())).await?;
         self.report_missed_changes(info).await
     }
 

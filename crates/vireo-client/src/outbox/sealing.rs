@@ -13,6 +13,7 @@ use super::expiry_check::ExpiryCheck;
 use super::group_sealing::{GroupBatch, TimelineEnd};
 use super::restore_check::RestoreChecks;
 use super::transaction::Output;
+use crate::addresses::{create_sender_notice, record_address_recipient, seal_address_notice};
 use crate::conversations::deletion;
 use crate::conversations::expiry::start_lifetime;
 use crate::copies::{list_other_devices, load_copied_attributes, queue_early_copies};
@@ -20,6 +21,7 @@ use crate::crypto::sealer::{Label, Sealer, Sender};
 use crate::key_fetch::{FetchedKeys, KeyFetch};
 use crate::message_id::HeaderId;
 use crate::payload::attributes::Attributes;
+use crate::payload::notice::Notice;
 use crate::payload::{Extension, Purpose};
 use crate::peer::Peer;
 use crate::platform::time::Instant;
@@ -279,7 +281,7 @@ impl Batch<'_> {
         allowance: usize,
     ) -> Result<(usize, Option<KeyFetch>)> {
         self.sealer.raise_last_key(find_preceding_key(self.database, self.sender, account)?);
-        let mut cost = 0;
+        let (mut cost, mut may_need_address) = (0, account != self.sender.account);
         // The check precedes all rows, because any envelope advances the flow's key and hides a restore.
         if let Some(row) =
             self.keys.restore_checks.find_inherited_message(self.database, account)?
@@ -343,6 +345,13 @@ impl Batch<'_> {
                 let ids = unreachable.iter().map(|device| device.id).collect();
                 self.sealer.add_extension(Extension::UnreachableDevices(ids));
             }
+            if may_need_address
+                && matches!(row.job, None | Some(Job::Group(..)))
+                && !devices.is_empty()
+            {
+                may_need_address = false;
+                self.add_own_address(account, &devices, row.content.len())?;
+            }
             let is_first_message = is_first_row && row.job.is_none() && row.addressee_key.is_none();
             self.seal_row(account, &devices, row)?;
             if is_first_message && cost < allowance {
@@ -352,6 +361,26 @@ impl Batch<'_> {
             }
         }
         Ok((cost, None))
+    }
+
+    /// Adds the own address to the next envelope, unless `recipient` has got it recently.
+    fn add_own_address(
+        &mut self,
+        recipient: AccountId,
+        devices: &[Device],
+        content_length: usize,
+    ) -> Result<()> {
+        let Sender { account, now, .. } = *self.sender;
+        if let Some(notice) = create_sender_notice(self.database, account, content_length)?
+            && record_address_recipient(self.database, recipient, now)?
+        {
+            self.sealer.add_extension(seal_address_notice(
+                self.sealer.get_flow(recipient),
+                devices,
+                &notice,
+            ));
+        }
+        Ok(())
     }
 
     /// Selects a session with each device that `row` is encrypted for, and returns those devices. The inner error
@@ -454,6 +483,16 @@ impl Batch<'_> {
                 is_repetition: false,
             },
             Some(Job::Copies(_)) => Purpose::Copies.into(),
+            Some(Job::Notice(Notice::Addresses(notice))) => {
+                let devices = load_active_devices(self.database, recipient)?.unwrap_or_default();
+                self.sealer.add_extension(seal_address_notice(
+                    self.sealer.get_flow(recipient),
+                    &devices,
+                    notice,
+                ));
+                row.content = self.sealer.encode_notice(&Notice::EMPTY);
+                Purpose::Notice.into()
+            }
             Some(Job::Notice(notice)) => {
                 let mut notice = notice.clone();
                 for id in notice.list_sender_ids() {

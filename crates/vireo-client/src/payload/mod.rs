@@ -135,6 +135,13 @@ impl Payload {
         })
     }
 
+    pub fn decode_address_notice(&self) -> Option<SealedBox> {
+        self.iter_extensions().find_map(|extension| match extension {
+            Extension::Addresses(sealed) => Some(sealed),
+            _ => None,
+        })
+    }
+
     pub fn decode_alias_ids(&self) -> Option<[HeaderId; 2]> {
         self.iter_extensions().find_map(|extension| match extension {
             Extension::AliasIds(ids) => Some(ids),
@@ -206,6 +213,8 @@ pub(crate) enum Extension {
     Group(GroupHeader),
     /// An encrypted notice about a group's members, beside [`Notice::EMPTY`].
     GroupNotice(SealedBox),
+    /// An encrypted [`notice::AddressNotice`].
+    Addresses(SealedBox),
 }
 
 impl Extension {

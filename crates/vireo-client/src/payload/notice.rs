@@ -1,7 +1,9 @@
 //! The notices that libraries exchange.
 
 use serde::{Deserialize, Serialize};
-use vireo_protocol::{AccountId, Cursor, DeviceId, MessageKey, RelayId, RouteRank, Timestamp};
+use vireo_protocol::{
+    AccountId, Address, AddressBinding, Cursor, DeviceId, MessageKey, RelayId, RouteRank, Timestamp,
+};
 
 use super::attributes::Target;
 use super::{Original, RepairToken};
@@ -69,6 +71,21 @@ pub(crate) enum Notice {
     CopyRangeRest { device: DeviceId, range: KeyRange },
     /// From a device to its own account: a drain or a takeover has committed the route of `rank`.
     HomeChanged { rank: RouteRank, home: RelayId, previous_home: Option<RelayId> },
+    /// Only queued: it is sent as an [`Extension::Addresses`](super::Extension::Addresses).
+    Addresses(AddressNotice),
+}
+
+/// What a device tells others about addresses, encrypted.
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) enum AddressNotice {
+    /// The sender's own binding.
+    Sender(Box<AddressBinding>),
+    /// To the own account: addresses that the device has pinned.
+    Pins(Vec<AddressBinding>),
+    /// To the own account: the timeline entry for a second binding of a pinned address.
+    Conflict { address: Address, pinned: AccountId, claimant: AccountId },
+    /// To the own account: contacts that the user has accepted.
+    Accepted(Vec<AccountId>),
 }
 
 /// Includes both ends.

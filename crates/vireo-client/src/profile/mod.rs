@@ -182,6 +182,7 @@ pub(crate) const MIGRATIONS: [&str; 7] = [
     concat!(include_str!("format_6.sql"), include_str!("format_6_pages.sql")),
     concat!(
         include_str!("format_7_keys.sql"),
+        include_str!("format_7_addresses.sql"),
         include_str!("format_7_conversations.sql"),
         include_str!("format_7_groups.sql")
     ),

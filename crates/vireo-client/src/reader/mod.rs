@@ -18,6 +18,7 @@ use vireo_protocol::{Cursor, Event, InvalidSignature, Message, MessageKey, Times
 use self::deferred::defer_entry;
 use self::flows::IncomingFlows;
 use self::replay::{Replay, has_reached};
+use crate::addresses::read_address_notice;
 use crate::conversations::expiry::erase_expired_messages;
 use crate::crypto::opener::{OpenError, Opener, create_unreadable_error};
 use crate::device_changes::{apply_changes, is_removal_known};
@@ -198,6 +199,8 @@ impl<'a> EntryReader<'a> {
             &payload.sender_devices,
             &payload.decode_receipts(),
         )?;
+        let addresses = read_address_notice(self.database, self.recipient, peer, &payload)?;
+        self.has_queued_rows |= addresses.has_queued_rows;
         let order = self.advance_flow(peer, message.key, &payload);
         let header = payload.decode_header();
         if let (Ok(()), Some(header)) = (&order, header) {
@@ -232,7 +235,9 @@ impl<'a> EntryReader<'a> {
                         if self.is_scanned { Reading::HistoryAfterScan } else { Reading::History };
                     self.open_group_notice(peer, &sealed, reading)
                 }
-                None => self.open_notice(peer, message.key, &payload),
+                None => addresses
+                    .entry
+                    .map_or_else(|| self.open_notice(peer, message.key, &payload), Ok),
             },
             Purpose::Copies => {
                 let content = self.opener.decrypt_content(message, &payload, identity_key);

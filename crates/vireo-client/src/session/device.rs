@@ -356,6 +356,14 @@ impl DeviceSession {
         self.retry_call(call::report_sender(report)).await
     }
 
+    /// Has the home and the directory bind an address to the account. The result is unverified.
+    pub async fn claim_address(
+        &self,
+        claim: Signed<vireo_protocol::AddressClaim>,
+    ) -> Result<vireo_protocol::AddressBinding> {
+        self.retry_call(call::claim_address(claim)).await.map(|binding| *binding)
+    }
+
     /// Passes the unverified ephemeral messages that arrive during a subscription to `sender`.
     pub fn forward_ephemerals(&self, sender: broadcast::Sender<Signed<Ephemeral>>) {
         self.send_command(Command::ForwardEphemerals(sender));

@@ -154,6 +154,10 @@ impl Federation {
         self.0.directory.add_addresses(addresses);
     }
 
+    pub(super) fn directory(&self) -> &DirectoryClient {
+        &self.0.directory
+    }
+
     /// Returns the network settings.
     pub fn options(&self) -> &SessionOptions {
         &self.0.options

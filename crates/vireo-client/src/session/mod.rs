@@ -3,6 +3,7 @@
 //! A [`Federation`] registers and moves accounts. A [`DeviceSession`] keeps one device connected to
 //! its account's current home. Both retry without limit: drop a future to abandon its request.
 
+mod addresses;
 mod call_queue;
 mod connection;
 mod copy_barriers;

@@ -1,6 +1,7 @@
 //! Times every operation through every interface, on a federation that it starts:
-//! `operations VIREO_BINARY [socket] [http] [library] [cli] [groups] [many-devices]`.
+//! `operations VIREO_BINARY [socket] [http] [library] [cli] [addresses] [groups] [many-devices]`.
 
+mod addresses;
 mod cli;
 mod groups;
 mod http;
@@ -40,6 +41,10 @@ async fn main() -> Result<()> {
     }
     if is_selected("cli") {
         cli::measure_operations(&cluster, &binary, &directory.path().join("cli")).await?;
+    }
+    if is_selected("addresses") {
+        addresses::measure_operations(&cluster, &binary, &directory.path().join("addresses"))
+            .await?;
     }
     if is_selected("groups") {
         groups::measure_operations(&binary, &directory.path().join("groups")).await?;

@@ -5,16 +5,17 @@ use std::sync::Arc;
 use std::time::{Duration, UNIX_EPOCH};
 
 use anyhow::{Context, Result, ensure};
+use futures_util::future::try_join_all;
 use humantime::format_rfc3339_seconds;
 use serde_json::json;
 use vireo_config::{read_key_file, write_federation_file};
 use vireo_directory::{DirectoryConfig, build_dial_policy, read_member_key};
 use vireo_directory_client::{ClientOptions, DirectoryClient};
 use vireo_protocol::directory::{
-    Admission, AuditEntry, ReadAuditLog, ReadRepair, ReplaceMemberKey,
+    Admission, AuditEntry, ReadAuditLog, ReadDomain, ReadRepair, ReplaceMemberKey, SetDomain,
 };
 use vireo_protocol::mirror::{MirrorAddress, MirrorKind};
-use vireo_protocol::{FederationInfo, FleetRecord, RelayId, Signed, Verify};
+use vireo_protocol::{Domain, FederationInfo, FleetRecord, RelayId, Signed, Verify};
 use vireo_replication::NotReady;
 use vireo_transport::DialPolicy;
 
@@ -22,7 +23,7 @@ use crate::error::CodedError;
 use crate::operator::dependents::{describe_needed_mirror, list_dependent_relays};
 use crate::output::Output;
 
-pub(super) struct Administrator {
+pub(crate) struct Administrator {
     pub client: DirectoryClient,
     pub output: Output,
     /// The address of the configured node.
@@ -131,17 +132,38 @@ impl Administrator {
         }
     }
 
-    pub async fn set_admission(&self, relay: RelayId, is_admitted: bool) -> Result<()> {
-        self.client.set_admission(relay, is_admitted).await?;
-        let admission = if is_admitted { "admitted" } else { "revoked" };
-        self.output.print_result(
-            &json!({ "relay": relay, "admission": admission }),
-            format_args!("{relay} is {admission}."),
-        )
+    pub async fn admit_relay(&self, relay: RelayId, domain: Option<Domain>) -> Result<()> {
+        self.client.set_admission(relay, true).await?;
+        let (mut value, mut text) =
+            (json!({ "relay": relay, "admission": "admitted" }), String::new());
+        if let Some(domain) = domain {
+            (value["domain"], text) = (json!(domain), format!(", with the domain {domain}"));
+            self.client.execute_request(SetDomain(relay, domain)).await?;
+        }
+        self.output.print_result(&value, format_args!("{relay} is admitted{text}."))
+    }
+
+    pub async fn revoke_relay(&self, relay: RelayId) -> Result<()> {
+        self.client.set_admission(relay, false).await?;
+        let value = json!({ "relay": relay, "admission": "revoked" });
+        self.output.print_result(&value, format_args!("{relay} is revoked."))
+    }
+
+    /// Gives each admitted relay without a domain the one that `choose_domain` returns.
+    pub async fn assign_domains(&self, choose_domain: impl Fn(RelayId) -> Domain) -> Result<()> {
+        let assign_domain = async |relay| {
+            if self.client.execute_request(ReadDomain(relay)).await?.is_none() {
+                self.client.execute_request(SetDomain(relay, choose_domain(relay))).await?;
+            }
+            anyhow::Ok(())
+        };
+        let records = self.client.list_relays().await?.into_iter();
+        let admitted = records.filter(|record| record.admission == Admission::Admitted);
+        try_join_all(admitted.map(|record| assign_domain(record.relay))).await.map(drop)
     }
 
     /// Skips the known relays, because a record can list any relay, also a revoked or closed one.
-    pub async fn admit_fleet(&self, path: &Path) -> Result<()> {
+    pub async fn admit_fleet(&self, path: &Path, domain: Option<Domain>) -> Result<()> {
         let record: Signed<FleetRecord> = vireo_config::load_toml(path)?;
         let record = record.verify(self.client.get_federation().id).with_context(|| {
             format!("{} was edited, or is for another federation", path.display())
@@ -149,7 +171,7 @@ impl Administrator {
         let known = self.client.list_relays().await?;
         for &cell in &record.cells {
             if known.iter().all(|known| known.relay != cell) {
-                self.set_admission(cell, true).await?;
+                self.admit_relay(cell, domain.clone()).await?;
             }
         }
         self.output.print_note(format_args!(

@@ -8,9 +8,9 @@ mod takeover;
 use std::path::PathBuf;
 
 use anyhow::Result;
-use vireo_protocol::RelayId;
+use vireo_protocol::{Domain, RelayId};
 
-use self::administration::Administrator;
+pub(crate) use self::administration::Administrator;
 use crate::Context;
 
 #[derive(clap::Subcommand)]
@@ -35,11 +35,20 @@ pub(crate) enum Command {
     /// Print every administrative decision, oldest first
     Log(NodeOption),
     /// Admit a relay to the federation, or reopen one that a drain has closed
-    Admit(RelayOption),
+    Admit {
+        #[command(flatten)]
+        target: RelayOption,
+        /// The domain under which the relay grants addresses, such as relay.example
+        #[arg(long)]
+        domain: Option<Domain>,
+    },
     /// Admit the cells of a fleet that have never been admitted
     AdmitFleet {
         /// The fleet-record.toml from the fleet's operator
         file: PathBuf,
+        /// The domain under which the new cells grant addresses
+        #[arg(long)]
+        domain: Option<Domain>,
         #[command(flatten)]
         node: NodeOption,
     },
@@ -132,13 +141,13 @@ pub(crate) async fn run_command(command: Command, context: &Context) -> Result<(
         Command::Status(node) => connect(node)?.print_status().await,
         Command::Relays(node) => connect(node)?.print_relays().await,
         Command::Log(node) => connect(node)?.print_audit_log().await,
-        Command::Admit(RelayOption { relay, node }) => {
-            connect(node)?.set_admission(relay, true).await
+        Command::Admit { target: RelayOption { relay, node }, domain } => {
+            connect(node)?.admit_relay(relay, domain).await
         }
-        Command::AdmitFleet { file, node } => connect(node)?.admit_fleet(&file).await,
-        Command::Revoke(RelayOption { relay, node }) => {
-            connect(node)?.set_admission(relay, false).await
+        Command::AdmitFleet { file, domain, node } => {
+            connect(node)?.admit_fleet(&file, domain).await
         }
+        Command::Revoke(RelayOption { relay, node }) => connect(node)?.revoke_relay(relay).await,
         Command::TakeOver { target, exporter } => {
             connect(target.node)?.start_takeover(target.relay, exporter).await
         }

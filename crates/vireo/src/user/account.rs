@@ -4,7 +4,7 @@ use std::path::PathBuf;
 
 use anyhow::Result;
 use serde_json::{Value, json};
-use vireo_client::{AccountInfo, Client};
+use vireo_client::{AccountInfo, AddressLink, Client};
 use vireo_config::{read_text_file, write_private_file};
 
 use super::passphrase::PassphraseOption;
@@ -20,8 +20,16 @@ pub(crate) enum Command {
         /// Invite code from the relay's operator
         #[arg(long, value_name = "CODE")]
         invite: Option<String>,
+        /// Also claim the permanent address NAME@DOMAIN, with the relay's domain
+        #[arg(long)]
+        name: Option<String>,
     },
-    /// Show the account's id and home
+    /// Claim the permanent address NAME@DOMAIN, with the home's domain
+    Claim {
+        /// 1 to 32 letters, digits, `.`, `_` or `-`
+        name: String,
+    },
+    /// Show the account's id, address and home
     Show,
     /// Move the account and its messages to another relay
     Move(Destination),
@@ -78,9 +86,27 @@ pub(super) async fn run_command(
     let directory = &invocation.profile_directory;
     let on_progress = |progress| invocation.show_progress(progress);
     let client = match subcommands.command {
-        Command::Create { relay, invite } => {
+        Command::Create { relay, invite, name } => {
+            if let Some(name) = &name {
+                let check = Client::check_name(directory, &relay, name);
+                invocation.wait_for("the relay and the directory", check).await?;
+            }
             let create = Client::create(directory, &relay, invite, &on_progress);
-            invocation.wait_for("the registration", create).await?
+            let client = invocation.wait_for("the registration", create).await?;
+            if let Some(name) = &name {
+                let claim = invocation.wait_for("the address", client.claim_address(name)).await;
+                claim.inspect_err(|_| {
+                    let note =
+                        "The account exists. Give it an address with `vireo account claim NAME`.";
+                    invocation.output.print_note(note)
+                })?;
+            }
+            client
+        }
+        Command::Claim { name } => {
+            let client = invocation.open_client().await?;
+            invocation.wait_for("the home and the directory", client.claim_address(&name)).await?;
+            client.clone()
         }
         Command::Show => Client::open(directory).await?,
         Command::Move(Destination { to, invite }) => {
@@ -183,8 +209,12 @@ async fn describe_account(
 ) -> (Value, String) {
     // The command has taken effect, so it must not fail for this.
     let home_url = client.get_relay_url(route.home).await.ok();
+    let address = client.get_address().await.ok().flatten();
+    let link = address.clone().map(|address| AddressLink { address, account: Some(route.account) });
     let value = json!({
         "account": route.account,
+        "address": address,
+        "link": link.as_ref().map(ToString::to_string),
         "home": route.home,
         "home_url": home_url,
         "route_version": route.version,
@@ -193,8 +223,10 @@ async fn describe_account(
         "closed": closed,
     });
     let text = format!(
-        "account        {}\nhome           {}\nhome URL       {}\nroute version  {}\nstate          {}",
+        "account        {}\n{}home           {}\nhome URL       {}\nroute version  {}\nstate          {}",
         route.account,
+        link.map(|link| format!("address        {}\nlink           {link}\n", link.address))
+            .unwrap_or_default(),
         route.home,
         home_url.as_deref().unwrap_or("unknown").escape_debug(),
         route.rank(),

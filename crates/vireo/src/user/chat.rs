@@ -12,18 +12,19 @@ use super::Invocation;
 use super::contact::Contacts;
 use super::content::read_stdin_lines;
 use super::status::{StatusLine, describe_expiry};
-use super::timeline::{convert_to_json, describe_entry, read_sent_contents};
+use super::timeline::{convert_to_json, describe_entry, get_sender, read_sent_contents};
 
 #[derive(clap::Args)]
 pub(crate) struct Arguments {
-    /// Account id or contact name of the other person
+    /// Account id, address or contact name of the other person
     account: String,
 }
 
 pub(super) async fn run_chat(arguments: Arguments, invocation: &Invocation) -> Result<()> {
     let output = invocation.output;
     let client = invocation.open_client().await?;
-    let contacts = Contacts::load(client).await?;
+    let contacts =
+        Contacts::load_for(invocation, client, std::slice::from_ref(&arguments.account)).await?;
     let peer = contacts.resolve_recipient(&arguments.account)?;
     output.print_note(
         "Enter sends a line and Ctrl-D ends the chat. ✓ saved, ✓✓ delivered, ✗ expired.",
@@ -50,6 +51,7 @@ pub(super) async fn run_chat(arguments: Arguments, invocation: &Invocation) -> R
                         messages.retain(|message| message.recipient == peer);
                     }
                     let sent = read_sent_contents(client, std::slice::from_ref(&entry)).await?;
+                    contacts.load_addresses(client, get_sender(&entry)).await?;
                     let text = describe_entry(&contacts, &sent, &entry);
                     output.print_result(&convert_to_json(&sent, &entry), text)?;
                 }

@@ -12,7 +12,7 @@ use crate::error::CodedError;
 
 #[derive(clap::Args)]
 pub(crate) struct Arguments {
-    /// Account id, contact name or group id; `list` or nothing lists the conversations
+    /// Account id, address, contact name or group id; `list` or nothing lists the conversations
     account: Option<String>,
     /// Maximum number of messages or conversations [default: 50 messages, all conversations]
     #[arg(long)]
@@ -37,7 +37,7 @@ pub(super) async fn print_conversation(
 ) -> Result<()> {
     let Arguments { account, limit, mut before, offline, ids, mark_read } = arguments;
     let client = invocation.open_client().await?;
-    let contacts = Contacts::load(client).await?;
+    let contacts = Contacts::load_for(invocation, client, account.as_slice()).await?;
     let contact = match account.map(|name| (contacts.resolve_recipient(&name), name)) {
         // A contact may be named `list`.
         Some((Err(_), name)) if name == "list" => None,
@@ -51,17 +51,21 @@ pub(super) async fn print_conversation(
         invocation.wait_for("the home (try --offline)", fetch).await?;
     }
     let Some(contact) = contact else {
-        let conversations =
-            client.list_conversations().await?.into_iter().take(limit.unwrap_or(usize::MAX));
-        return invocation.output.print_results(conversations.map(|conversation| {
+        let mut conversations = client.list_conversations().await?;
+        conversations.truncate(limit.unwrap_or(usize::MAX));
+        let accounts = conversations.iter().flat_map(|conversation| {
+            [conversation.contact.to_address(), conversation.last_message.sender]
+        });
+        contacts.load_addresses(client, accounts).await?;
+        return invocation.output.print_results(conversations.into_iter().map(|conversation| {
             let (mut value, text) = format_message(&contacts, &conversation.last_message, ids);
-            let Conversation { contact, unread_count, .. } = conversation;
+            let Conversation { contact, unread_count, address, is_request, .. } = conversation;
             value =
-                json!({ "contact": contact, "unread_count": unread_count, "last_message": value });
+                json!({ "contact": contact, "address": address, "request": is_request, "unread_count": unread_count, "last_message": value });
             let excerpt = text.lines().next().unwrap_or_default();
             (
                 Some(value),
-                format!("{}  {unread_count} unread  {excerpt}", contacts.format_account(contact)),
+                format!("{}  {unread_count} unread{}  {excerpt}", contacts.format_account(contact), if is_request { " (request)" } else { "" }),
             )
         }));
     };
@@ -73,6 +77,7 @@ pub(super) async fn print_conversation(
         let page = client.read_conversation(contact, before, limit).await?;
         let Some(last) = page.last() else { return Ok(()) };
         (before, limit) = (Some(last.key), limit - page.len());
+        contacts.load_addresses(client, page.iter().map(|message| message.sender)).await?;
         let lines = page.iter().map(|message| format_message(&contacts, message, ids));
         invocation.output.print_results(lines.map(|(value, text)| (Some(value), text)))?;
     }

@@ -11,8 +11,8 @@ use super::{Invocation, Subcommands};
 pub(crate) enum Command {
     /// On a new device: print a code, and wait until another device approves it
     Link {
-        /// Id of the account to join
-        account: AccountId,
+        /// Id or address of the account to join
+        account: String,
         /// URL of any relay of the account's federation
         #[arg(long, value_name = "URL")]
         relay: String,
@@ -49,7 +49,7 @@ pub(super) async fn run_command(
 ) -> Result<()> {
     let output = invocation.output;
     match subcommands.command {
-        Command::Link { account, relay } => link_device(invocation, account, &relay).await,
+        Command::Link { account, relay } => link_device(invocation, &account, &relay).await,
         Command::Approve { code, share_account_key } => {
             let request = invocation.open_client().await?.approve_link(&code, share_account_key);
             let device = invocation.wait_for("the home", request).await?;
@@ -92,7 +92,16 @@ pub(super) async fn run_command(
     }
 }
 
-async fn link_device(invocation: &Invocation, account: AccountId, relay_url: &str) -> Result<()> {
+async fn link_device(invocation: &Invocation, account: &str, relay_url: &str) -> Result<()> {
+    let account: AccountId = match account.contains('@') {
+        true => {
+            let lookup = Client::look_up_address(&invocation.profile_directory, relay_url, account);
+            invocation.wait_for("the directory", lookup).await?
+        }
+        false => account
+            .parse()
+            .map_err(|error| crate::error::CodedError::new("invalid_account", error))?,
+    };
     let on_progress = |progress| invocation.show_progress(progress);
     let request =
         Client::request_link(&invocation.profile_directory, relay_url, account, &on_progress);

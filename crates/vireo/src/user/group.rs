@@ -14,7 +14,7 @@ pub(crate) enum Command {
     Create {
         /// Name that the members see (at most 256 bytes)
         name: String,
-        /// Account id or contact name of a member; may be repeated
+        /// Account id, address or contact name of a member; may be repeated
         #[arg(long, value_name = "ACCOUNT", num_args = 1..)]
         member: Vec<String>,
     },
@@ -36,7 +36,7 @@ pub(crate) enum Command {
     Admins {
         /// Group id
         group: GroupId,
-        /// Account ids or contact names of all admins besides the owner
+        /// Account ids, addresses or contact names of all admins besides the owner
         accounts: Vec<String>,
     },
     /// List the groups and invitations
@@ -64,7 +64,7 @@ pub(crate) enum Command {
 pub(crate) struct MemberArguments {
     /// Group id
     group: GroupId,
-    /// Account ids or contact names
+    /// Account ids, addresses or contact names
     #[arg(required = true)]
     accounts: Vec<String>,
 }
@@ -74,7 +74,14 @@ pub(super) async fn run_command(
     invocation: &Invocation,
 ) -> Result<()> {
     let client = invocation.open_client().await?;
-    let contacts = Contacts::load(client).await?;
+    let names = match &subcommands.command {
+        Command::Create { member: accounts, .. }
+        | Command::Add(MemberArguments { accounts, .. })
+        | Command::Remove(MemberArguments { accounts, .. })
+        | Command::Admins { accounts, .. } => &accounts[..],
+        _ => &[],
+    };
+    let contacts = Contacts::load_for(invocation, client, names).await?;
     let resolve_accounts = |names: &[String]| {
         names.iter().map(|name| contacts.resolve_account(name)).collect::<Result<Vec<_>>>()
     };
@@ -118,6 +125,7 @@ pub(super) async fn run_command(
         Command::Show { group, offline } => {
             synchronize_unless_offline(invocation, client, offline).await?;
             let group = client.get_group(group).await?;
+            contacts.load_addresses(client, group.members.iter().copied()).await?;
             let describe_member = |account: &AccountId| {
                 let role = match (*account == group.owner, group.admins.contains(account)) {
                     (true, _) => "owner",

@@ -21,7 +21,7 @@ use crate::error::ReportedError;
 #[command(group = clap::ArgGroup::new("content").required(true))]
 #[command(override_usage = "vireo send [OPTIONS] <ACCOUNT> <TEXT|--file <FILE>|--lines>")]
 pub(crate) struct Arguments {
-    /// Account id, contact name or group id of the recipient
+    /// Account id, address, contact name or group id of the recipient
     account: String,
     /// Text of the message
     #[arg(group = "content")]
@@ -54,10 +54,10 @@ pub(crate) struct Arguments {
 
 pub(super) async fn send_messages(arguments: Arguments, invocation: &Invocation) -> Result<()> {
     let client = invocation.open_client().await?;
-    let contacts = Contacts::load(client).await?;
-    let names = std::iter::once(&arguments.account).chain(&arguments.also_to);
+    let names = [std::slice::from_ref(&arguments.account), &arguments.also_to].concat();
+    let contacts = Contacts::load_for(invocation, client, &names).await?;
     let recipients =
-        names.map(|name| contacts.resolve_recipient(name)).collect::<Result<Vec<_>>>()?;
+        names.iter().map(|name| contacts.resolve_recipient(name)).collect::<Result<Vec<_>>>()?;
     // The timeline may have an invitation that another device has accepted. The outbox reads it in any case
     // before it sends, and also works offline.
     if recipients.iter().any(|recipient| matches!(recipient, ConversationId::Group(_))) {

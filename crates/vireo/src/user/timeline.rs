@@ -120,12 +120,27 @@ async fn print_entries(
     entries: &[Entry],
 ) -> Result<()> {
     let (output, sent) = (invocation.output, read_sent_contents(client, entries).await?);
+    contacts.load_addresses(client, entries.iter().filter_map(get_sender)).await?;
+    let convert_entry = |entry| {
+        let mut value = convert_to_json(&sent, entry);
+        if let Some(address) = get_sender(entry).and_then(|sender| contacts.get_address(sender)) {
+            value["sender_address"] = json!(address);
+        }
+        value
+    };
     output.print_results(entries.iter().map(|entry| {
-        (
-            output.is_json().then(|| convert_to_json(&sent, entry)),
-            format_entry(contacts, &sent, entry),
-        )
+        (output.is_json().then(|| convert_entry(entry)), format_entry(contacts, &sent, entry))
     }))
+}
+
+/// Returns the verified author of a message, an edit or an invitation.
+pub(super) fn get_sender(entry: &Entry) -> Option<AccountId> {
+    match entry.kind {
+        EntryKind::Message { sender, .. }
+        | EntryKind::Edited { sender, .. }
+        | EntryKind::GroupInvitation { inviter: sender, .. } => Some(sender),
+        _ => None,
+    }
 }
 
 fn format_entry(contacts: &Contacts, sent: &SentContents, entry: &Entry) -> impl fmt::Display {
@@ -231,6 +246,9 @@ pub(super) fn describe_entry(contacts: &Contacts, sent: &SentContents, entry: &E
             format!(
                 "* {sender} wrote to {group} until {time} without knowing of this account's addition"
             )
+        }
+        EntryKind::AddressConflict { address, pinned, claimant } => {
+            format!("* {claimant} claims {address}, which stays pinned to {pinned}")
         }
         EntryKind::GroupMessageRefused { group, sender, .. } => {
             format!(
@@ -340,6 +358,9 @@ pub(super) fn convert_to_json(sent: &SentContents, entry: &Entry) -> Value {
         }
         EntryKind::GroupMessageRefused { group, sender, key } => {
             json!({ "kind": "group_message_refused", "group": group, "sender": sender, "message_key": key })
+        }
+        EntryKind::AddressConflict { address, pinned, claimant } => {
+            json!({ "kind": "address_conflict", "address": address, "pinned": pinned, "claimant": claimant })
         }
         EntryKind::Control => json!({ "kind": "control" }),
     };

@@ -60,6 +60,10 @@ impl ForwardedRequest {
             | Request::ReadDeviceList(_)
             | Request::RecordDeviceList(_)
             | Request::ReadSettings(_)
+            | Request::ReadAddresses(_)
+            | Request::ReadDomain(_)
+            | Request::ReadOwnAddress(_)
+            | Request::RestoreAddresses(_)
             | Request::RecordSettings(_)) => Ok(request),
             _ => Err(ApiError::new(ErrorCode::InvalidRequest, "the request cannot be forwarded")),
         }

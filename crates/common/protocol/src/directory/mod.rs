@@ -3,6 +3,7 @@
 //! A connection is TLS 1.3. The node proves the federation's key, and the client's key decides
 //! what it may request. Requests are pipelined, may complete in any order, and are idempotent.
 
+mod addresses;
 mod audit_log;
 mod forwarding;
 mod records;
@@ -10,6 +11,7 @@ mod repair;
 mod requests;
 mod settings;
 
+pub use addresses::*;
 pub use audit_log::*;
 pub use forwarding::*;
 pub use records::*;

@@ -2,6 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
+use super::addresses::*;
 use super::audit_log::*;
 use super::forwarding::*;
 use super::repair::*;
@@ -13,8 +14,8 @@ use super::{
 use crate::mirror::{MirrorOperation, MirrorOperationResult, MirrorRegister};
 use crate::takeover::*;
 use crate::{
-    AccountClosure, AccountId, CommittedRoute, DeviceList, FleetRecord, Receipt, RegisterOperation,
-    RelayDescriptor, RelayId, Signed,
+    AccountClosure, AccountId, AddressBinding, CommittedRoute, DeviceList, Domain, FleetRecord,
+    Receipt, RegisterOperation, RelayDescriptor, RelayId, Signed,
 };
 
 /// A request with the type of its response.
@@ -128,6 +129,12 @@ define_requests! {
     RecordSettings -> bool,
     ReadSettings -> Option<Box<Signed<SealedSettings>>>,
     ForwardedRequest -> Box<Signed<ForwardedResponse>>,
+    SetDomain -> (),
+    ReadDomain -> Option<Domain>,
+    BindAddress -> Box<AddressBinding>,
+    ReadAddresses -> Vec<Option<AddressBinding>>,
+    ReadOwnAddress -> Option<Box<AddressBinding>>,
+    RestoreAddresses -> (),
 }
 
 impl Request {
@@ -141,6 +148,7 @@ impl Request {
                     | Self::RestoreRoutes(_)
                     // Its content is checked instead.
                     | Self::ForwardedRequest(_)
+                    | Self::RestoreAddresses(_)
                     | Self::FinishReport(_)
                     | Self::ReadRepair(_)
                     | Self::SkipReports(_)
@@ -163,6 +171,7 @@ impl Request {
             | Self::WriteBackup(_)
             | Self::UpdateMemberKey(_) => false,
             Self::ReadRoutes(ReadRoutes { consistency, .. })
+            | Self::ReadAddresses(ReadAddresses { consistency, .. })
             | Self::ReadMirrorRegister(ReadMirrorRegister { consistency, .. })
             | Self::ReadRelay(ReadRelay { consistency, .. }) => {
                 *consistency == Consistency::Linearizable

@@ -1,6 +1,7 @@
 //! Dispatches each request, and gives its handler the reader or the leader, with bounded concurrency.
 
 mod account_records;
+mod addresses;
 mod administration;
 mod forwarding;
 mod lookups;
@@ -50,6 +51,7 @@ pub(crate) struct Service {
     peer_probe_permits: Semaphore,
     /// One, held while a page of all registers is in memory.
     scan_permits: Semaphore,
+    address_lookups: addresses::LookupRate,
 }
 
 impl Service {
@@ -74,6 +76,7 @@ impl Service {
             peer_probe_permits: Semaphore::new(MAX_PEER_PROBE_COUNT),
             probe_permits: Semaphore::new(MAX_CONCURRENT_PROBE_COUNT),
             scan_permits: Semaphore::new(1),
+            address_lookups: addresses::LookupRate::new(),
             query_permits: Semaphore::new(MAX_CONCURRENT_QUERY_COUNT),
             compute_permits: Semaphore::new(core_count),
             operation_permits: Semaphore::new(MAX_PENDING_OPERATION_COUNT),
@@ -137,6 +140,12 @@ impl Service {
             RecordSettings => record_settings,
             ReadSettings => read_settings,
             ForwardedRequest => run_forwarded_request,
+            SetDomain => set_domain,
+            ReadDomain => read_domain,
+            BindAddress => bind_address,
+            ReadAddresses => read_addresses,
+            ReadOwnAddress => read_own_address,
+            RestoreAddresses => restore_addresses,
             ReadRelay => read_relay,
             JoinFleet => join_fleet,
             ReadFleet => read_fleet,

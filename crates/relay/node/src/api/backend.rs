@@ -4,9 +4,9 @@ use std::sync::Arc;
 
 use futures_util::future::BoxFuture;
 use vireo_protocol::{
-    AccountId, AccountRequest, ApiError, DeviceId, EncryptedTagKey, Ephemeral, FleetRecord,
-    InitialSettings, KeyBundle, KeyQuery, MoveOrRecover, Placement, Receipt, RelayId, RelayInfo,
-    Report, Signed, Timestamp,
+    AccountId, AccountRequest, AddressBinding, AddressClaim, ApiError, DeviceId, EncryptedTagKey,
+    Ephemeral, FleetRecord, InitialSettings, KeyBundle, KeyQuery, MoveOrRecover, Placement,
+    Receipt, RelayId, RelayInfo, Report, Signed, Timestamp,
 };
 
 use crate::api::{Invites, Reply, Sessions};
@@ -90,6 +90,12 @@ pub trait Backend: Send + Sync + 'static {
         reporter: AccountId,
         report: Report,
     ) -> BoxFuture<'_, Result<(), ApiError>>;
+
+    /// Binds an address to a hosted account.
+    fn grant_address(
+        &self,
+        claim: Signed<AddressClaim>,
+    ) -> BoxFuture<'_, Result<AddressBinding, ApiError>>;
 
     /// Returns the newest receipt, if the relay has one.
     fn get_receipt(&self) -> Option<Signed<Receipt>>;

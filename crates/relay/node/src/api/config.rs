@@ -129,9 +129,17 @@ pub struct AdmissionConfig {
     pub drains: bool,
     /// Relays whose accounts are admitted regardless of `moves` and `drains`.
     pub moves_from: Vec<RelayId>,
+    /// Names that no account can claim as its address, in any case and with any punctuation.
+    pub reserved_names: Vec<String>,
 }
 
 impl AdmissionConfig {
+    /// Returns whether `name` is one of `reserved_names`.
+    pub fn is_name_reserved(&self, name: &str) -> bool {
+        let simplify = |name: &str| name.replace(['.', '_', '-'], "").to_ascii_lowercase();
+        self.reserved_names.iter().any(|reserved| simplify(reserved) == simplify(name))
+    }
+
     /// Returns whether a drain of `source` may move accounts here.
     pub fn admits_drain_from(&self, source: RelayId) -> bool {
         (self.drains && self.moves != AdmissionPolicy::Closed) || self.moves_from.contains(&source)
@@ -143,10 +151,19 @@ impl AdmissionConfig {
     }
 }
 
+/// Their holder could pose as the operator.
+const RESERVED_NAMES: &str = "abuse admin administrator help hostmaster moderator noreply operator postmaster root security support system vireo webmaster";
+
 impl Default for AdmissionConfig {
     fn default() -> Self {
         let policy = AdmissionPolicy::Invite;
-        Self { registrations: policy, moves: policy, drains: true, moves_from: Vec::new() }
+        Self {
+            registrations: policy,
+            moves: policy,
+            drains: true,
+            moves_from: Vec::new(),
+            reserved_names: RESERVED_NAMES.split(' ').map(str::to_owned).collect(),
+        }
     }
 }
 

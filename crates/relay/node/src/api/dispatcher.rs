@@ -218,7 +218,9 @@ impl Dispatcher {
                 // Like a key query, it occupies a link without credit.
                 rate_limits.check_key_query(caller)?;
             }
-            Request::GetKeys(_) => rate_limits.check_key_query(self.get_caller()?)?,
+            Request::GetKeys(_) | Request::ClaimAddress(_) => {
+                rate_limits.check_key_query(self.get_caller()?)?
+            }
             Request::GetTagKey { relay, .. }
                 if relay != self.service.relay || self.get_caller().is_ok() =>
             {
@@ -351,6 +353,9 @@ async fn run_relay_request(
             service.report_sender(caller?, report).await?;
             Response::Account(AccountResponse::Done)
         }
+        Request::ClaimAddress(claim) => {
+            Response::Address(Box::new(service.claim_address(caller?, claim).await?))
+        }
         Request::GetTime => Response::Time(service.backend.get_info()?.time),
         Request::Login(_)
         | Request::PresentReceipt(_)
@@ -372,7 +377,7 @@ fn estimate_response_bytes(request: &Request) -> usize {
         // Less, so that a sender can query the members of a group concurrently.
         Request::GetKeys(_) | Request::GetRelay(_) | Request::GetFleet => 16 * 1024,
         Request::ForwardToDirectory(_) => MAX_FRAME_BYTES,
-        Request::GetTagKey { .. } => 4096,
+        Request::GetTagKey { .. } | Request::ClaimAddress(_) => 4096,
         _ => 256,
     }
 }

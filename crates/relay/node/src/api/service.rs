@@ -118,6 +118,31 @@ impl Service {
         self.backend.report_sender(caller.account, report).await
     }
 
+    pub(crate) async fn claim_address(
+        &self,
+        caller: Caller,
+        claim: Signed<vireo_protocol::AddressClaim>,
+    ) -> Result<vireo_protocol::AddressBinding, ApiError> {
+        if claim.account != caller.account {
+            let detail = format!("the claim is for {}, expected {}", claim.account, caller.account);
+            return Err(ApiError::new(ErrorCode::Unauthorized, detail));
+        }
+        if self.settings.get_config().admission.is_name_reserved(claim.address.name()) {
+            let detail =
+                format!("the relay's operator has reserved {}; choose another name", claim.address);
+            return Err(ApiError::new(ErrorCode::AddressTaken, detail));
+        }
+        if self.call_partition(caller, call::get_account()).await?.closed {
+            return Err(ApiError::new(
+                ErrorCode::AccountClosed,
+                "a closed account gets no address",
+            ));
+        }
+        self.anonymous_lookups
+            .run_lookup(async { Ok(self.backend.grant_address(claim).await) })
+            .await?
+    }
+
     pub(crate) async fn move_or_recover(
         &self,
         request: Box<MoveOrRecover>,

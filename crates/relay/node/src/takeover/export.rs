@@ -161,6 +161,7 @@ impl Leader {
         if self.relay.evidence.has_seen_repair() {
             report_routes(host, directory).await?;
             report_device_lists(database, directory).await?;
+            crate::addresses::report_addresses(database, directory).await?;
         }
         let start_time = Instant::now();
         commit_departures(host, id.relay, directory, Input::Departure).await?;

@@ -61,7 +61,7 @@ fn get_http_status(code: ErrorCode) -> StatusCode {
         AccountNotFound | NotFound => StatusCode::NOT_FOUND,
         // Not 421 for `moved`: browsers repeat such a request on a new connection.
         Moved | RouteConflict | DeviceListConflict | KeyConflict | KeyTooOld | KeyInFuture
-        | KeyOutOfOrder | AfterNotSaved | StaleIncarnation => StatusCode::CONFLICT,
+        | KeyOutOfOrder | AfterNotSaved | StaleIncarnation | AddressTaken => StatusCode::CONFLICT,
         TooLarge => StatusCode::PAYLOAD_TOO_LARGE,
         QuotaExceeded | RateLimited => StatusCode::TOO_MANY_REQUESTS,
         DataDamaged => StatusCode::INTERNAL_SERVER_ERROR,
