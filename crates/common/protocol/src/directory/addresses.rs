@@ -7,6 +7,9 @@ use crate::{AccountId, Address, AddressBinding, AddressGrant, Domain, RelayId, S
 
 /// Maximum number of addresses in one request, which then has less than 64 KiB.
 pub const MAX_ADDRESS_COUNT: usize = 128;
+/// For each IP address, against the enumeration of addresses.
+pub const ADDRESS_LOOKUPS_PER_SECOND: std::num::NonZeroU32 =
+    std::num::NonZeroU32::new(100).unwrap();
 
 /// From an administrator: replaces the domain under which an admitted relay grants addresses.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

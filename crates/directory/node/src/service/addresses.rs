@@ -119,7 +119,7 @@ pub(crate) struct LookupRate {
 
 impl LookupRate {
     pub fn new() -> Self {
-        let quota = Quota::per_second(LOOKUPS_PER_SECOND).allow_burst(LOOKUP_BURST);
+        let quota = Quota::per_second(ADDRESS_LOOKUPS_PER_SECOND).allow_burst(LOOKUP_BURST);
         Self { limiter: DefaultKeyedRateLimiter::keyed(quota), request_count: AtomicU32::new(0) }
     }
 
@@ -131,8 +131,9 @@ impl LookupRate {
         let count = NonZeroU32::new(address_count as u32).unwrap_or(NonZeroU32::MIN);
         let result = self.limiter.check_key_n(&get_prefix(origin), count);
         result.expect("MAX_ADDRESS_COUNT is within the burst").map_err(|refusal| {
-            let detail =
-                format!("the address lookups from {origin} exceed {LOOKUPS_PER_SECOND} per second");
+            let detail = format!(
+                "the address lookups from {origin} exceed {ADDRESS_LOOKUPS_PER_SECOND} per second"
+            );
             let delay = refusal.wait_time_from(self.limiter.clock().now());
             ApiError::new(ErrorCode::RateLimited, detail)
                 .with_retry_after_ms(delay.as_millis() as u32)
@@ -140,7 +141,6 @@ impl LookupRate {
     }
 }
 
-const LOOKUPS_PER_SECOND: NonZeroU32 = NonZeroU32::new(100).unwrap();
 /// The members of two groups of the maximum size.
 const LOOKUP_BURST: NonZeroU32 = NonZeroU32::new(2048).unwrap();
 /// Idle origins are removed after this many requests.

@@ -226,6 +226,9 @@ impl Dispatcher {
             {
                 rate_limits.check_tag_key_query(self.get_caller()?)?
             }
+            Request::ForwardToDirectory(ref request) => {
+                rate_limits.check_forwarded_request(self.client.address, request)?
+            }
             Request::Report(_) => rate_limits.check_request(self.get_caller()?)?,
             Request::Place { ref placement, .. } | Request::Recover { ref placement, .. } => {
                 rate_limits.check_address(self.client.address)?;

@@ -9,6 +9,7 @@ use arc_swap::ArcSwapOption;
 use governor::clock::Clock;
 use governor::{DefaultKeyedRateLimiter, Quota};
 use quick_cache::sync::Cache;
+use vireo_protocol::directory::{ADDRESS_LOOKUPS_PER_SECOND, ForwardedRequest, Request};
 use vireo_protocol::{AccountId, ApiError, DeviceId, ErrorCode, SubmitMany};
 use vireo_transport::get_prefix;
 
@@ -25,6 +26,7 @@ pub(crate) struct RateLimits {
     registrations: Limit<IpAddr>,
     counted_registrations: Cache<(IpAddr, AccountId), ()>,
     reports: Limit<AccountId>,
+    address_lookups: Limit<IpAddr>,
 }
 
 impl RateLimits {
@@ -38,6 +40,7 @@ impl RateLimits {
             registrations: Limit::default(),
             counted_registrations: Cache::new(MAX_COUNTED_REGISTRATIONS),
             reports: Limit::default(),
+            address_lookups: Limit::default(),
         };
         limits.set_config(config);
         limits
@@ -53,6 +56,7 @@ impl RateLimits {
         self.tag_key_queries.set_rate(per_second(config.account_key_queries_per_second));
         self.addresses.set_rate(per_second(config.address_requests_per_second));
         self.registrations.set_rate(per_hour(config.address_registrations_per_hour));
+        self.address_lookups.set_rate(per_second(ADDRESS_LOOKUPS_PER_SECOND));
         self.reports.set_rate(per_hour(NonZeroU32::new(MAX_REPORTS_PER_HOUR)));
     }
 
@@ -68,6 +72,22 @@ impl RateLimits {
             self.counted_registrations.insert(key, ());
         }
         Ok(())
+    }
+
+    /// Applies the directory's limit on lookups of addresses, because it cannot tell this relay's clients apart.
+    pub(crate) fn check_forwarded_request(
+        &self,
+        origin: IpAddr,
+        request: &ForwardedRequest,
+    ) -> Result<(), ApiError> {
+        self.check_address(origin)?;
+        let Request::ReadAddresses(lookup) = request.decode_request()? else { return Ok(()) };
+        let count = lookup.addresses.len() as u32;
+        self.address_lookups.check_count(
+            &get_prefix(origin),
+            count,
+            "address lookups from this IP address",
+        )
     }
 
     pub(crate) fn check_report(&self, caller: Caller) -> Result<(), ApiError> {
@@ -110,6 +130,7 @@ impl RateLimits {
         self.tag_key_queries.remove_idle_keys();
         self.addresses.remove_idle_keys();
         self.registrations.remove_idle_keys();
+        self.address_lookups.remove_idle_keys();
         self.reports.remove_idle_keys();
     }
 }
