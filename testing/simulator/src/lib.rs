@@ -27,6 +27,8 @@ mod node;
 mod recovered_senders;
 mod relay_pair;
 #[cfg(test)]
+mod reply_timeouts;
+#[cfg(test)]
 mod sender_checks;
 #[cfg(test)]
 mod shared_bodies;

@@ -202,12 +202,12 @@ fn refused_flow_repeats_one_message_in_each_attempt() {
     assert!(keys.iter().all(|key| pair.get_status(SENDER, *key) == MessageStatus::Delivered));
 }
 
-fn create_remote_account(index: u16) -> AccountId {
+pub fn create_remote_account(index: u16) -> AccountId {
     AccountId([index.to_be_bytes(), [0xff; 2]].concat().repeat(8).try_into().unwrap())
 }
 
 /// Returns a submit to the remote account `index`.
-fn create_remote_submit(sender: AccountId, index: u16) -> Input {
+pub fn create_remote_submit(sender: AccountId, index: u16) -> Input {
     let flow =
         FlowId { sender, device: create_device_id(0), recipient: create_remote_account(index) };
     let key = MessageKey::new(START_TIME + Duration::from_millis(index.into()), [0; 10]);

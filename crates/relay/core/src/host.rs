@@ -163,7 +163,7 @@ pub enum Reachability {
 }
 
 /// The share of a link that a delivery uses.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub enum TrafficClass {
     /// A flow that a submit has just activated.
     Live,

@@ -11,6 +11,7 @@ mod routing;
 mod scheduler;
 mod shared_bodies;
 mod submit;
+mod timeouts;
 mod transmit;
 mod unsent;
 mod verdict;

@@ -6,7 +6,7 @@ use vireo_protocol::{ExpiryReason, MessageKey, MessageStatus, Route};
 
 use super::outbox::Outbox;
 use super::scheduler::{Phase, Scheduler};
-use super::transmit::REPLY_TIMEOUT;
+use super::timeouts::REPLY_TIMEOUT;
 use crate::lookup::Purpose;
 use crate::store::{Destination, OutboxId, OutgoingFlow};
 use crate::transaction::Transaction;

@@ -12,6 +12,7 @@ use super::backlog::Backlog;
 use super::invalid_envelopes::FaultySenders;
 use super::outbox::OutboxEntry;
 use super::route_check::RouteCheck;
+use super::timeouts::ReplyHistory;
 use super::unsent::UnsentMessages;
 use crate::TrafficClass;
 use crate::store::OutboxId;
@@ -60,6 +61,8 @@ pub(super) struct LoadedFlow {
     pub failure_count: u32,
     /// The deadline of the reply, the lookup or the delay that the flow waits for.
     pub timeout_at: Option<Duration>,
+    /// The key and the send time of one unanswered request of this attempt.
+    pub timed_request: Option<(MessageKey, Duration)>,
     pub has_refreshed_route: bool,
     /// Whether the destination has answered a probe since the flow was loaded.
     pub is_destination_probed: bool,
@@ -92,6 +95,7 @@ struct ClassQueue {
     /// The number of flows with this `origin`.
     loaded_count: usize,
     is_runnable: bool,
+    replies: ReplyHistory,
 }
 
 impl Scheduler {
@@ -152,6 +156,7 @@ impl Scheduler {
                 attempt: 0,
                 failure_count: 0,
                 timeout_at: None,
+                timed_request: None,
                 has_refreshed_route: false,
                 is_destination_probed: false,
                 cancelled_through: MessageKey::MIN,
@@ -265,7 +270,7 @@ impl Scheduler {
         self.clear_in_flight(id);
         let Some(flow) = self.flows.get_mut(&id) else { return };
         flow.attempt = flow.attempt.wrapping_add(1);
-        flow.timeout_at = retry_at;
+        (flow.timeout_at, flow.timed_request) = (retry_at, None);
         if retry_at.is_some() {
             (flow.phase, flow.window) = (Phase::Delayed, RETRY_WINDOW);
         } else {
@@ -353,6 +358,10 @@ impl Scheduler {
                 return Some(id);
             }
         }
+    }
+
+    pub(super) fn get_reply_history(&mut self, peer: RelayId, class: TrafficClass) -> &mut ReplyHistory {
+        &mut self.get_class_queue(peer, class).replies
     }
 
     fn get_class_queue(&mut self, peer: RelayId, class: TrafficClass) -> &mut ClassQueue {

@@ -1,8 +1,5 @@
 //! Transmission: round robin over peers and their flows, within the links' credits.
 
-use std::collections::BTreeMap;
-use std::time::Duration;
-
 use vireo_protocol::{
     DeliverExtension, Extensions, FlowOperation, FlowRequest, MessageKey, PeerMessage, RelayId,
 };
@@ -10,7 +7,8 @@ use vireo_state::{ReadError, ScanLimit};
 
 use super::invalid_envelopes::FAULTY_SENDER_WINDOW;
 use super::outbox::{Outbox, OutboxMessage};
-use super::scheduler::{LoadedFlow, Phase, Scheduler};
+use super::scheduler::{LoadedFlow, Scheduler};
+use super::timeouts::REPLY_TIMEOUT;
 use super::unsent::UnsentMessage;
 use crate::account::AccountTransaction;
 use crate::store::{Destination, OutboxId, OutgoingFlow};
@@ -291,35 +289,6 @@ impl Scheduler {
         sent_count
     }
 
-    /// Ends the delays that are over, and retries the flows whose peer has not answered.
-    pub fn time_out_flows(&mut self, transaction: &mut Transaction<'_>) {
-        let uptime = transaction.runtime.uptime;
-        let mut transit_times = BTreeMap::new();
-        let mut get_transit_time = |peer| {
-            *transit_times.entry(peer).or_insert_with(|| transaction.host.get_transit_time(peer))
-        };
-        let due_flows = self.flows.iter().filter(|(_, flow)| match flow.timeout_at {
-            Some(timeout_at) if timeout_at <= uptime => {
-                matches!(flow.phase, Phase::Delayed | Phase::LookingUp)
-                    || timeout_at + get_transit_time(flow.peer) <= uptime
-            }
-            _ => false,
-        });
-        let due_flows: BTreeMap<OutboxId, Phase> =
-            due_flows.map(|(id, flow)| (*id, flow.phase)).collect();
-        for (id, phase) in due_flows {
-            if phase == Phase::Delayed {
-                self.restart_flow(id, None);
-            } else {
-                transaction.record_rule(Rule::FlowTimedOut);
-                transaction.refresh_route(id.flow.recipient);
-                self.evict_flow(id);
-            }
-        }
-        self.check_routes(transaction);
-        self.schedule_all_peers(uptime);
-    }
-
     /// Returns a flow that the caller has found in the scheduler and has not unloaded since.
     pub(super) fn get_loaded_flow(&mut self, id: OutboxId) -> &mut LoadedFlow {
         self.flows.get_mut(&id).expect("the flow is loaded")
@@ -342,12 +311,11 @@ impl LoadedFlow {
             backlog: self.class == TrafficClass::Backlog,
             operation,
         };
+        self.timed_request.get_or_insert((request.key(), transaction.runtime.uptime));
         transaction.send_message(destination.home, PeerMessage::FlowRequest(request));
     }
 }
 
-/// Links report losses, so this only covers a peer that drops a request silently.
-pub(super) const REPLY_TIMEOUT: Duration = Duration::from_secs(10);
 /// The flows or outputs per poll. Backlog work delays the inputs that wait, so it gets fewer.
 const LIVE_BUDGET: usize = 4096;
 const BACKLOG_BUDGET: usize = 256;

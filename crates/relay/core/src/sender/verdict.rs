@@ -10,7 +10,7 @@ use vireo_reliability::Backoff;
 
 use super::outbox::Outbox;
 use super::scheduler::{LoadedFlow, PROBE_WINDOW, Phase, RETRY_WINDOW, Scheduler};
-use super::transmit::REPLY_TIMEOUT;
+use super::timeouts::REPLY_TIMEOUT;
 use crate::account::HostingState;
 use crate::transaction::Transaction;
 use crate::{Result, Rule, TrafficClass};
@@ -51,6 +51,7 @@ impl Scheduler {
         let is_cancelling = loaded.phase == Phase::Cancelling;
         let is_current =
             reply.is_for_attempt(loaded.attempt) && (is_cancelling || in_flight_index.is_some());
+        self.record_reply(id, reply, outbox.account.transaction.runtime.uptime);
         match (&reply.verdict, in_flight_index) {
             #[cfg(feature = "mutants")]
             (Verdict::Delivered, Some(index))
