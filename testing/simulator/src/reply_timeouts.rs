@@ -32,7 +32,11 @@ impl Run {
     }
 
     /// `get_reply_time` gets the uptime and the number of a request, and returns none to drop it.
-    fn run_until(&mut self, end_s: u64, get_reply_time: impl Fn(Duration, usize) -> Option<Duration>) {
+    fn run_until(
+        &mut self,
+        end_s: u64,
+        get_reply_time: impl Fn(Duration, usize) -> Option<Duration>,
+    ) {
         let node = &mut self.pair.nodes[0];
         while node.runtime.uptime < Duration::from_secs(end_s) {
             let (uptime, mut batch) = (node.runtime.uptime, Batch::default());

@@ -1,5 +1,6 @@
 //! The queue that combines the commits of all writers into groups.
 
+mod hold;
 mod schedule;
 
 use std::collections::VecDeque;
@@ -13,6 +14,7 @@ use bytes::Bytes;
 use parking_lot::{Condvar, Mutex};
 use tokio::sync::oneshot;
 
+pub use self::hold::GroupHold;
 use self::schedule::Schedule;
 pub use self::schedule::Urgency;
 use crate::database::{PendingWrites, StoredCommit};
@@ -71,6 +73,10 @@ struct QueueState {
     /// The length of the last taken group, which the next is likely to have too.
     last_group_bytes: usize,
     schedule: Schedule,
+    /// The number of [`GroupHold`]s.
+    hold_count: usize,
+    /// Whether the consumer must be woken when the last hold ends.
+    is_wake_up_held: bool,
     taken_group_count: usize,
     /// The number, from 1, of the first group that can contain the last immediate or batched commit.
     last_immediate_group: usize,
@@ -193,8 +199,10 @@ impl CommitQueue {
         }
         let is_due_earlier = state.schedule.add_commit(Instant::now(), urgency, batch.len());
         state.add_commit(commit, batch);
-        drop(state);
-        if is_due_earlier {
+        if state.hold_count > 0 {
+            state.is_wake_up_held |= is_due_earlier;
+        } else if is_due_earlier {
+            drop(state);
             self.0.state_changed.notify_one();
         }
     }

@@ -28,7 +28,7 @@ mod writer;
 
 pub use batch::{FORMAT_MARKER, append_put};
 pub use cold_reads::{FinishedLoad, Load, NonBlockingWriter};
-pub use commit::{CommitQueue, Group, Ticket, Urgency};
+pub use commit::{CommitQueue, Group, GroupHold, Ticket, Urgency};
 pub use commit_log::{CommitLog, GroupHandler};
 pub use config::StoreConfig;
 pub use database::{

@@ -11,7 +11,7 @@ use crate::batch::{MAX_RETAINED_BYTES, Operation, OperationKind, UncommittedWrit
 use crate::commit::Commit;
 use crate::database::{Scan, StoredCommit};
 use crate::memtable::{AppliedCommit, MAX_LOCKED_WRITES, Memtable, WriteId};
-use crate::{CommitError, CommitQueue, Reader, Ticket, Urgency};
+use crate::{CommitError, CommitQueue, GroupHold, Reader, Ticket, Urgency};
 
 /// Reads and writes a set of keys that no other writer uses.
 ///
@@ -51,6 +51,11 @@ impl Writer {
         // The caller may drop the ticket.
         self.commit_with(urgency, move |result| _ = sender.send(result));
         Ticket(receiver)
+    }
+
+    /// Lets the commits of all writers accumulate until the result is dropped.
+    pub fn hold_groups(&self) -> GroupHold {
+        GroupHold::new(self.queue.clone())
     }
 
     /// Commits like [`Self::commit`], and passes the result to `callback`.

@@ -360,7 +360,11 @@ impl Scheduler {
         }
     }
 
-    pub(super) fn get_reply_history(&mut self, peer: RelayId, class: TrafficClass) -> &mut ReplyHistory {
+    pub(super) fn get_reply_history(
+        &mut self,
+        peer: RelayId,
+        class: TrafficClass,
+    ) -> &mut ReplyHistory {
         &mut self.get_class_queue(peer, class).replies
     }
 

@@ -17,7 +17,7 @@ use vireo_state::prefetch_value;
 use super::inbox::{Inbox, Requests, WAKER_TOKEN};
 use super::spreading::Spreading;
 use super::stream::{READ_BUFFER_BYTES, Readiness};
-use super::{Next, SocketReader, Stage, Task, TaskContext};
+use super::{Next, NextTick, SocketReader, Stage, Task, TaskContext};
 
 thread_local! {
     static CURRENT_INDEX: Cell<Option<usize>> = const { Cell::new(None) };
@@ -65,6 +65,7 @@ pub(super) struct Executor {
     is_stopping: bool,
     tick_started_at: Instant,
     next_tick_at: Option<Instant>,
+    next_tick: NextTick,
     read_buffer: Box<[u8]>,
     /// Empty between stages; kept for its capacity.
     running_indexes: Vec<usize>,
@@ -108,6 +109,7 @@ impl Executor {
             is_stopping: false,
             tick_started_at: Instant::now(),
             next_tick_at: None,
+            next_tick: NextTick::default(),
             read_buffer: vec![0; READ_BUFFER_BYTES].into(),
             running_indexes: Vec::new(),
         }
@@ -125,7 +127,10 @@ impl Executor {
                 return;
             }
             if is_tick_due {
+                let last_index = self.inboxes.len() - 1;
+                self.next_tick.start_tick(self.spreading.get_thread_index(last_index) == 0);
                 self.run_stage(Stage::Batch);
+                self.next_tick_at = self.next_tick.finish_tick(self.tick_started_at);
             }
             let now = Instant::now();
             self.spreading.record_busy_time(now - started_at);
@@ -235,7 +240,7 @@ impl Executor {
             waker: &slot.waker,
             loop_index,
             reader: SocketReader { readiness: &mut slot.readiness, buffer: &mut self.read_buffer },
-            next_tick_at: &mut self.next_tick_at,
+            next_tick: &mut self.next_tick,
         };
         // The panic hook has reported a panic.
         match catch_unwind(AssertUnwindSafe(|| slot.task.poll(&mut context))) {

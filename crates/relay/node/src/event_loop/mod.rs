@@ -6,6 +6,7 @@
 
 mod executor;
 mod inbox;
+mod next_tick;
 mod spreading;
 mod stream;
 #[cfg(test)]
@@ -25,6 +26,7 @@ use tokio_util::task::TaskTracker;
 use self::executor::Executor;
 pub(crate) use self::executor::get_current_index;
 use self::inbox::Inbox;
+pub(crate) use self::next_tick::NextTick;
 use self::spreading::Spreading;
 pub(crate) use self::stream::{SocketReader, Stream};
 
@@ -85,15 +87,10 @@ pub(crate) struct TaskContext<'a> {
     pub waker: &'a Waker,
     pub loop_index: usize,
     pub reader: SocketReader<'a>,
-    next_tick_at: &'a mut Option<Instant>,
+    pub next_tick: &'a mut NextTick,
 }
 
 impl<'a> TaskContext<'a> {
-    /// Lets inputs accumulate until `time`, unless another task of this tick asks for an earlier one.
-    pub fn delay_next_tick(&mut self, time: Instant) {
-        *self.next_tick_at = Some(self.next_tick_at.map_or(time, |other| other.min(time)));
-    }
-
     /// Returns the context for polling a future, whose wake-up then wakes the task.
     pub fn to_future_context(&self) -> Context<'a> {
         Context::from_waker(self.waker)

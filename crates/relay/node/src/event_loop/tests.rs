@@ -89,7 +89,7 @@ async fn delayed_tick_holds_back_a_batch_but_not_a_release() {
     loops.spawn_task(0, release);
     assert_eq!(polls.recv().await, Some(Stage::Release));
     let batch = create_task::<BATCH>(move |context| {
-        context.delay_next_tick(context.now + Duration::from_hours(1));
+        context.next_tick.delay_until(context.now + Duration::from_hours(1), false);
         context.waker.wake_by_ref();
         sender.send(Stage::Batch).unwrap();
         Next::Wait(None)

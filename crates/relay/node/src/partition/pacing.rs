@@ -16,7 +16,7 @@ pub(super) fn compute_tick_interval(input_count: usize, period: Duration) -> Dur
 
 const INTERVAL_PER_INPUT: Duration = Duration::from_micros(250);
 /// The fixed cost of a tick is that of about 8 inputs.
-const TARGET_INPUT_COUNT: u32 = 64;
+pub(super) const TARGET_INPUT_COUNT: u32 = 64;
 /// The store's interval between groups under load.
 const MAX_TICK_INTERVAL: Duration = Duration::from_millis(4);
 

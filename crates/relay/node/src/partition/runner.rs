@@ -15,7 +15,7 @@ use vireo_storage::{NonBlockingWriter, Ticket, Urgency, Writer};
 
 use super::input_queue::{AdminReply, Completion, SharedQueue, TakenInputs, TracedCompletion};
 use super::loads::Loads;
-use super::pacing::compute_tick_interval;
+use super::pacing::{TARGET_INPUT_COUNT, compute_tick_interval};
 use crate::api::Reply;
 use crate::event_loop::{Next, Stage, Task, TaskContext};
 use crate::latency::Trace;
@@ -106,6 +106,7 @@ impl<R: Role + Send + 'static> Task for Runner<R> {
             false => self.queue.take_batch(),
         };
         let (input_count, is_batch_full) = (taken.inputs.len(), taken.has_more_inputs);
+        context.next_tick.join_group(&self.state.writer);
         let delay = self.process_batch(taken);
         if self.loads.start_loads(&mut self.state) {
             self.has_loaded = self.loads.finish_loads(&mut self.state, &mut future_context);
@@ -123,7 +124,8 @@ impl<R: Role + Send + 'static> Task for Runner<R> {
         self.last_tick_at = context.tick_started_at;
         let interval =
             if is_behind { Duration::ZERO } else { compute_tick_interval(input_count, period) };
-        context.delay_next_tick(context.tick_started_at + interval);
+        let is_busy = is_behind || input_count >= TARGET_INPUT_COUNT as usize;
+        context.next_tick.delay_until(context.tick_started_at + interval, is_busy);
         Next::Wait(Instant::now().checked_add(delay))
     }
 }

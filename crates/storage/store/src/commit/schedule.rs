@@ -23,6 +23,9 @@ pub(super) struct Schedule {
     /// When the consumer must take the next group; `None` if no commit is queued.
     deadline: Option<Instant>,
     last_group_at: Option<Instant>,
+    last_immediate_commit_at: Option<Instant>,
+    /// The time in which [`MIN_BATCHED_BYTES`] were queued, at the rate of the last group.
+    fill_time: Duration,
     queued_bytes: usize,
     /// The number of further groups for which the load counts as concurrent.
     concurrent_group_count: u32,
@@ -46,6 +49,9 @@ impl Schedule {
     /// Returns whether the commit has made the deadline earlier.
     pub fn add_commit(&mut self, now: Instant, urgency: Urgency, byte_count: usize) -> bool {
         self.queued_bytes += byte_count;
+        if urgency == Urgency::Immediate {
+            self.last_immediate_commit_at = Some(now);
+        }
         let after_last_group =
             |interval| self.last_group_at.map_or(now, |time| now.max(time + interval));
         let deadline = match urgency {
@@ -66,10 +72,29 @@ impl Schedule {
         is_earlier
     }
 
+    /// See [`super::GroupHold::predict_next_group`].
+    pub fn predict_next_group(&self, started_at: Instant) -> Option<Instant> {
+        let last_group_at = self.last_group_at.filter(|_| self.concurrent_group_count > 0)?;
+        let interval = match self.last_immediate_commit_at {
+            Some(time) if started_at < time + EXCHANGE_TIMEOUT => MIN_GROUP_INTERVAL,
+            _ => self.fill_time.clamp(MIN_GROUP_INTERVAL, SMALL_GROUP_INTERVAL),
+        };
+        let is_group_due = self.deadline.is_some_and(|time| time < started_at + interval);
+        Some(if is_group_due { started_at } else { last_group_at } + interval)
+    }
+
+    /// Makes a group that is due before `limit` due `now`. Returns whether it was due later.
+    pub fn advance_deadline(&mut self, now: Instant, limit: Instant) -> bool {
+        let deadline = self.deadline.as_mut().filter(|time| now < **time && **time < limit);
+        deadline.map(|time| *time = now).is_some()
+    }
+
     /// Records a group of `byte_count` bytes. Commits that did not fit stay due.
     pub fn start_group(&mut self, now: Instant, byte_count: usize, has_more_commits: bool) {
         self.queued_bytes -= byte_count;
-        self.last_group_at = Some(now);
+        let period = self.last_group_at.replace(now).map_or(Duration::ZERO, |time| now - time);
+        self.fill_time =
+            period.min(SMALL_GROUP_INTERVAL) * MIN_BATCHED_BYTES as u32 / byte_count.max(1) as u32;
         self.concurrent_group_count = self.concurrent_group_count.saturating_sub(1);
         self.deadline = self.deadline.filter(|_| has_more_commits);
     }
@@ -79,6 +104,8 @@ const MIN_GROUP_INTERVAL: Duration = Duration::from_millis(4);
 /// A group costs the CPU time of several messages, on the relay and on its mirror.
 const SMALL_GROUP_INTERVAL: Duration = Duration::from_millis(16);
 const MIN_BATCHED_BYTES: usize = 8 << 10;
+/// A client that waits for each answer sends its next request within this time.
+const EXCHANGE_TIMEOUT: Duration = Duration::from_millis(50);
 const MAX_PROMPT_DELAY: Duration = Duration::from_millis(20);
 const MAX_LAZY_DELAY: Duration = Duration::from_millis(50);
 const DEFERRED_GROUP_INTERVAL: Duration = Duration::from_millis(250);
@@ -126,6 +153,30 @@ mod tests {
             ]
             .map(|urgency| compute_delay(&mut schedule, idle_ms, urgency, byte_count));
             assert_eq!(delays, expected);
+        }
+    }
+
+    #[test]
+    fn next_group_follows_the_urgency_and_the_rate_of_recent_commits() {
+        for (is_concurrent, urgency, last_group_bytes, expected_ms, is_advanced) in [
+            (false, Urgency::Batched, 100, None, false),
+            (true, Urgency::Batched, 100, Some(19), true),
+            (true, Urgency::Deferred, 100, Some(16), false),
+            (true, Urgency::Immediate, 100, Some(7), true),
+            (true, Urgency::Batched, 2 * MIN_BATCHED_BYTES, Some(8), false),
+        ] {
+            let (mut schedule, start) = (Schedule::default(), Instant::now());
+            let (group_at, now) = (start + SMALL_GROUP_INTERVAL, start + Duration::from_millis(19));
+            schedule.start_group(start, 0, false);
+            schedule.add_commit(start, Urgency::Batched, last_group_bytes);
+            schedule.start_group(group_at, last_group_bytes, false);
+            if is_concurrent {
+                schedule.record_overlap();
+            }
+            schedule.add_commit(now, urgency, 100);
+            let time = schedule.predict_next_group(now);
+            assert_eq!(time.map(|time| (time - group_at).as_millis()), expected_ms);
+            assert_eq!(schedule.advance_deadline(now, time.unwrap_or(now)), is_advanced);
         }
     }
 
