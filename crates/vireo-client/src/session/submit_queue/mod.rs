@@ -14,10 +14,10 @@ use vireo_protocol::{
 };
 use vireo_reliability::PendingRequests;
 
-use self::admission::HeldItem;
+use self::admission::{HeldItem, count_bytes};
 use super::copy_barriers::{CopyBarriers, Dependency};
 use super::fair_queue::{Class, FairQueue};
-use super::upload_window::{Transmission, UploadWindow};
+use super::upload_window::{MAX_WINDOW_BYTES, Transmission, UploadWindow};
 use super::{Submission, SubmitCallback};
 use crate::Error;
 use crate::platform::time::Instant;
@@ -70,8 +70,10 @@ pub(super) struct SubmitQueue {
     backlog_paused_until: Option<Instant>,
     next_sequence: u64,
     first_unsent_sequence: u64,
-    /// The sequence numbers of each unanswered request id.
-    unanswered: PendingRequests<(Range<u64>, Transmission)>,
+    /// The sequence numbers of each unanswered request id, and its part of `whole_copy_bytes`.
+    unanswered: PendingRequests<(Range<u64>, Transmission, usize)>,
+    /// The size of the unanswered copies that were sent alone. `window_bytes` has their body once.
+    whole_copy_bytes: usize,
     /// For each recipient, the highest key transmitted in this pass that is not known to be saved.
     unconfirmed_keys: HashMap<AccountId, MessageKey>,
     last_assigned_key: MessageKey,
@@ -123,9 +125,16 @@ impl SubmitQueue {
             let must_wait = |sequence| matches!(self.find_dependency(sequence), Dependency::Answer);
             if self.unanswered_limit.is_some_and(|limit| self.unanswered.len() >= limit)
                 || sequences.clone().any(must_wait)
+                || self.whole_copy_bytes >= MAX_WINDOW_BYTES
             {
                 return;
             }
+            let entry = &self.window[&sequence];
+            let copy_bytes = match request.is_none() && entry.class.is_none() {
+                true => count_bytes(&entry.submit.envelope.message.ciphertext),
+                false => 0,
+            };
+            self.whole_copy_bytes += copy_bytes;
             let upload = match request.cloned() {
                 Some(request) => {
                     let submits = sequences.clone().map(|sequence| self.start_submit(sequence));
@@ -135,7 +144,7 @@ impl SubmitQueue {
             };
             let transmission = self.upload.start_transmission(now, self.unanswered.is_empty());
             self.first_unsent_sequence = sequences.end;
-            self.unanswered.insert_with_id(transmit(upload), (sequences, transmission));
+            self.unanswered.insert_with_id(transmit(upload), (sequences, transmission, copy_bytes));
             self.waiting_since.get_or_insert(now);
         }
         self.first_unsent_sequence = self.next_sequence;
@@ -177,13 +186,13 @@ impl SubmitQueue {
 
     /// Returns the number of submits in an unanswered request.
     pub fn count_submits(&self, request_id: u64) -> usize {
-        self.unanswered.get(request_id).map_or(0, |(sequences, _)| sequences.clone().count())
+        self.unanswered.get(request_id).map_or(0, |(sequences, ..)| sequences.clone().count())
     }
 
     /// Marks the whole window as unsent, as after a lost connection.
     pub fn restart_transmission(&mut self) {
         self.first_unsent_sequence = 0;
-        self.unanswered = PendingRequests::default();
+        (self.unanswered, self.whole_copy_bytes) = Default::default();
         self.unconfirmed_keys.clear();
         self.retry_at = None;
         self.waiting_since = None;

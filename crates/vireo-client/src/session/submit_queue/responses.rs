@@ -23,7 +23,10 @@ impl SubmitQueue {
         relay_time: Timestamp,
         options: &SessionOptions,
     ) {
-        let Some((sequences, transmission)) = self.unanswered.remove(request_id) else { return };
+        let Some((sequences, transmission, copy_bytes)) = self.unanswered.remove(request_id) else {
+            return;
+        };
+        self.whole_copy_bytes -= copy_bytes;
         match self.unanswered.iter().next() {
             None => self.waiting_since = None,
             Some((oldest_id, _)) if request_id < oldest_id => self.waiting_since = Some(now),

@@ -7,7 +7,6 @@ use vireo_protocol::{
     ApiError, Blob, Envelope, ErrorCode, FlowId, MessageCopy, MessageStatus, SharedBody, Signature,
 };
 
-use super::admission::count_bytes;
 use super::responses::DAMAGE_RETRY_PERIOD;
 use super::*;
 use crate::Result;
@@ -83,6 +82,32 @@ fn copies_take_one_request_behind_their_recipients_backlog_unless_the_home_has_v
         assert_eq!(submit_counts, expected);
         assert_eq!((queue.window_bytes, queue.copy_count, queue.copy_requests.len()), (0, 0, 0));
     }
+}
+
+#[test]
+fn copies_that_are_sent_whole_stay_within_the_window() {
+    let device_key = &SecretKey::from_seed([1; 32]);
+    let (signer, options) = (create_signer(device_key), SessionOptions::default());
+    let (mut queue, now) = (SubmitQueue::default(), Instant::now());
+    queue.start_connection(Duration::ZERO, false);
+    let create_copy = |index| MessageCopy::new(AccountId([index as u8; 32]), Blob::default());
+    let body = SharedBody { head: vec![0; (16 << 10) - 256].into(), ..SharedBody::default() };
+    let callbacks = (0..600).map(|_| Box::new(drop) as SubmitCallback).collect();
+    let copies = (0..600).map(create_copy).collect();
+    queue.push_copies(CopySubmission::Unsigned { body, copies }, callbacks);
+    let mut request_count = 0;
+    for expected_count in [256, 512, 600] {
+        let first_id = request_count + 1;
+        queue.poll_transmit(now, &signer, |_| {
+            request_count += 1;
+            request_count
+        });
+        assert_eq!(request_count, expected_count);
+        for id in first_id..=request_count {
+            queue.handle_response(id, [Ok(MessageStatus::Pending)], now, signer.now, &options);
+        }
+    }
+    assert!(queue.is_empty());
 }
 
 #[test]
