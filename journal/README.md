@@ -122,6 +122,7 @@ time; [docs/](../docs/) describes the current one.
 - [A congested link](link-congestion.md)
 - [Even waits in a burst](overload-admission.md)
 - [The tail under overload](overload-tail.md)
+- [When a delivery is repeated](flow-timeouts.md)
 - [Timeouts that follow progress](progress-timeouts.md)
 - [One thread for a quiet relay](quiet-relays.md)
 - [Reconnect storms](reconnect-storms.md)

@@ -23,3 +23,9 @@ the peer's separate queues. If the peer answers nothing, one flow is repeated ev
 
 A one-core relay with 3,000 messages/s each way, 11 peers, stopped for 140 of every 150 ms during 50 s. One run each, on a busy machine.
 
+| Repeated transmissions | By the starved relay | By its peers |
+|---|---|---|
+| Timer alone | 8,738 of 188,962 | 26,271 of 207,630 |
+| Evidence | 21 of 180,245 | 133 of 181,492, of which 101 supplied a route's signatures |
+
+The simulator found a first version that recorded a reply before a read that could miss the cache.

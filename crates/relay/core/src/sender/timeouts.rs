@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use vireo_protocol::{FlowReply, RelayId};
 
-use super::scheduler::{PROBE_WINDOW, Phase, Scheduler};
+use super::scheduler::{LoadedFlow, PROBE_WINDOW, Phase, Scheduler};
 use crate::store::OutboxId;
 use crate::transaction::Transaction;
 use crate::{Rule, TrafficClass};
@@ -43,17 +43,32 @@ impl ReplyHistory {
     }
 }
 
+/// What one reply adds to a [`ReplyHistory`].
+pub(super) struct ReplySample {
+    peer: RelayId,
+    class: TrafficClass,
+    /// Present if the reply answers the flow's timed request.
+    sent_at: Option<Duration>,
+}
+
+impl LoadedFlow {
+    pub(super) fn sample_reply(&self, reply: &FlowReply) -> ReplySample {
+        let is_current = reply.is_for_attempt(self.attempt);
+        let request = self.timed_request.filter(|(key, _)| is_current && *key <= reply.key);
+        ReplySample { peer: self.peer, class: self.class, sent_at: request.map(|(_, time)| time) }
+    }
+}
+
 impl Scheduler {
-    /// Records a reply for the loaded flow `id`, whether or not the flow still waits for it.
-    pub(super) fn record_reply(&mut self, id: OutboxId, reply: &FlowReply, uptime: Duration) {
-        let flow = self.get_loaded_flow(id);
-        let is_current = reply.is_for_attempt(flow.attempt);
-        let timed_request = flow.timed_request.take_if(|(key, _)| is_current && *key <= reply.key);
-        let (peer, class) = (flow.peer, flow.class);
-        let history = self.get_reply_history(peer, class);
+    /// Records a handled reply for flow `id`, whether or not the flow still waited for it.
+    pub(super) fn record_reply(&mut self, id: OutboxId, sample: ReplySample, uptime: Duration) {
+        let history = self.get_reply_history(sample.peer, sample.class);
         history.next_probe_at = uptime + REPLY_TIMEOUT;
-        if let Some((_, sent_at)) = timed_request {
+        if let Some(sent_at) = sample.sent_at {
             history.record_delay(sent_at, uptime);
+            if let Some(flow) = self.flows.get_mut(&id) {
+                flow.timed_request = None;
+            }
         }
     }
 

@@ -51,7 +51,7 @@ impl Scheduler {
         let is_cancelling = loaded.phase == Phase::Cancelling;
         let is_current =
             reply.is_for_attempt(loaded.attempt) && (is_cancelling || in_flight_index.is_some());
-        self.record_reply(id, reply, outbox.account.transaction.runtime.uptime);
+        let sample = loaded.sample_reply(reply);
         match (&reply.verdict, in_flight_index) {
             #[cfg(feature = "mutants")]
             (Verdict::Delivered, Some(index))
@@ -121,6 +121,7 @@ impl Scheduler {
             }
             _ => self.retry_flow(outbox, PERSISTENT_REFUSAL),
         }
+        self.record_reply(id, sample, outbox.account.transaction.runtime.uptime);
         Ok(())
     }
 
