@@ -6,8 +6,11 @@
 |---|---|---|
 | Steps declare dependencies in `.ci/run`, and 80 lines of shell start them | `make -k -j` | The commands stay in one readable list, and the report has each step's time, CPU time and log. |
 | nextest runs all Rust tests in one pool | `cargo test`, which runs 51 binaries in turn | Only one binary used all cores. |
-| Four phases: compilation, the Rust tests, the tests that mostly wait, and those that need idle cores | Every step as early as its inputs allow, with compilation at `nice 19` | See below. |
-| Lints, old releases and `cargo-deny` each have a target directory | One directory | Cargo locks it. One old release alone is 31 CPU-minutes. |
+| Three phases: compilation, the Rust tests, and the tests that mostly wait | Every step as early as its inputs allow, with compilation at `nice 19` | See below. |
+| Lints, old releases and `cargo-deny` each have a target directory | One directory | Cargo locks it. |
+| Three old releases start from a copy of the first one's target directory | Four independent builds | They share 514 of their 560 dependencies: 66 CPU-minutes instead of about 124. |
+| The four scripts that need idle cores run at a higher priority, in the middle of the last phase | A phase of their own | That took 166 s, and the last phase uses only a quarter of the cores. |
+| As many scripts at once as there are cores, and two workloads | 24 and one | The scripts take 11,850 s in all, with 2,100 s of CPU. The workloads in turn were the last phase's longest step. |
 | The scripts that start old releases are a separate step | One pool | The others need not wait for those builds. |
 
 Bash starts a background job with SIGINT ignored, which its children inherit. The steps therefore run under `env --default-signal`.

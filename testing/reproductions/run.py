@@ -110,7 +110,7 @@ def main() -> None:
         choices=["current", "upgrades", "congestion"],
         help="only the scripts that start an earlier release, those that need idle cores, or the rest",
     )
-    parser.add_argument("--jobs", type=int, default=max(1, len(os.sched_getaffinity(0)) * 3 // 4))
+    parser.add_argument("--jobs", type=int, default=len(os.sched_getaffinity(0)))
     parser.add_argument("--log-directory", type=Path, default=Path("target/reproductions/logs"))
     arguments = parser.parse_args()
     exit_codes = load_expected_exit_codes()
