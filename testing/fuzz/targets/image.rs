@@ -6,7 +6,9 @@ mod edit;
 use bytes::Bytes;
 use edit::{Edit, apply_edit};
 use vireo_protocol::{decode, encode};
-use vireo_storage::{Database, ImageOrigin, PAGE_BYTES, PartialFiles, StoreConfig, StoreError};
+use vireo_storage::{
+    Database, ImageOrigin, PAGE_BYTES, PageRange, PartialFiles, StoreConfig, StoreError,
+};
 
 libfuzzer_sys::fuzz_target!(|input: (Vec<(u8, Edit)>, &[u8])| {
     let (edits, batch) = input;
@@ -31,8 +33,8 @@ libfuzzer_sys::fuzz_target!(|input: (Vec<(u8, Edit)>, &[u8])| {
         contents[index] = apply_edit(&contents[index], edit);
     }
     let Ok(image) = decode(&contents.pop().unwrap()) else { return };
-    let write_pages = |files: &PartialFiles| {
-        files.list_all_pages().into_iter().try_for_each(|range| {
+    let write_pages = |files: &PartialFiles, ranges: Vec<PageRange>| {
+        ranges.into_iter().try_for_each(|range| {
             let mut content = contents.get(range.file_index).cloned().unwrap_or_default();
             content.resize(range.pages.end.min(MAX_PAGE_COUNT) as usize * PAGE_BYTES, 0);
             files.write_pages(range.file_index, 0, &content)

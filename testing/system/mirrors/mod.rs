@@ -4,6 +4,7 @@ mod commands;
 mod crash_points;
 mod damage;
 mod guards;
+mod image_mirror;
 mod on_demand;
 mod placement;
 mod restore;

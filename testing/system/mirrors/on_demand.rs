@@ -5,27 +5,20 @@ use vireo_cluster::Node;
 use vireo_faults::Fault;
 use vireo_mirror_source::{SourceState, SourceStatus};
 
+use super::image_mirror::{create_large_store, find_mirrors};
 use super::{MessageLog, find_mirror, wait_for_status};
 use crate::support::{TestFederation, stop_node};
 
 #[tokio::test]
 async fn relay_serves_during_its_restore_and_loses_nothing_to_further_faults() {
-    let federation = TestFederation::start_with(2, |spec| {
-        spec.cluster.relays[0].config_overrides = toml! { storage.memory_mib = 8 };
-        spec.cluster.directory_config_overrides = toml! { mirror_host.max_relay_count = 0 };
-    })
-    .await;
-    let (node, mirror) = (federation.get_node(0), federation.get_node(1));
-    let (mut small, mut large) =
-        (MessageLog::create(&federation).await, MessageLog::create(&federation).await);
+    let (federation, mut large) = create_large_store(3).await;
+    let mut small = MessageLog::create(&federation).await;
     small.save_messages(20, 500).await;
-    for _ in 0..10 {
-        large.save_messages(20, 200_000).await;
-    }
-    replace_log_with_image(&federation).await;
-    // The background copy would take 80 s.
+    let (mirror_index, image_index, _) = find_mirrors(&federation).await;
+    let (node, mirror) = (federation.get_node(0), federation.get_node(image_index));
+    // The background copy would take over a minute.
     set_bandwidth(mirror, 4).await;
-    find_mirror(&federation).await;
+    find_mirrors(&federation).await;
 
     for fault in [Fault::DiskErase, Fault::ProcessKill, Fault::DiskErase] {
         federation.restart_relay(fault, 0).await;
@@ -33,7 +26,7 @@ async fn relay_serves_during_its_restore_and_loses_nothing_to_further_faults() {
         small.account.assert_key_conflict(small.account.id, small.keys[0], "other content").await;
         large.save_messages(1, 500).await;
         let status = wait_for_status(node, is_partly_restored).await;
-        assert!(status.restore_total_bytes >= 40_000_000 && status.missing_bytes > 0, "{status:?}");
+        assert!(status.restore_total_bytes >= 30_000_000 && status.missing_bytes > 0, "{status:?}");
     }
     assert!(node.fetch_metrics().await.unwrap().sum("vireo_mirror_missing_bytes") > 0.0);
     let backup = federation.root_directory().join("backup");
@@ -51,11 +44,23 @@ async fn relay_serves_during_its_restore_and_loses_nothing_to_further_faults() {
 
     // The store is durable now, so it outlasts a crash together with the loss of the mirror's disk.
     node.kill().await.unwrap();
-    let erasure = federation.inject_relay_fault(Fault::DiskErase, 1).await;
+    let erasure = federation.inject_relay_fault(Fault::DiskErase, mirror_index).await;
     node.start().unwrap();
     federation.remove_fault(erasure).await.unwrap();
     small.assert_complete().await;
     large.assert_complete().await;
+}
+
+#[tokio::test]
+async fn relay_with_one_copy_reads_all_of_it_before_it_saves() {
+    let (federation, mut messages) = create_large_store(2).await;
+    replace_log_with_image(&federation).await;
+    set_bandwidth(federation.get_node(1), 80).await;
+    find_mirror(&federation).await;
+    federation.restart_relay(Fault::DiskErase, 0).await;
+    messages.save_messages(1, 500).await;
+    federation.restart_relay(Fault::DiskErase, 1).await;
+    messages.assert_complete().await;
 }
 
 /// Erases the mirror of relay 0, and waits until another has an image and a short log.

@@ -29,6 +29,9 @@ pub const MAX_NOTE_BYTES: usize = 16 << 10;
 /// Maximum length of a frame.
 pub const MAX_MIRROR_FRAME_BYTES: usize = 1 << 20;
 
+/// Marks [`Segment::image_mirror`] in an encoded segment. No mirror may have this boot id.
+pub const IMAGE_MIRROR_BOOT_ID: u64 = u64::MAX;
+
 /// The directory's record of where a relay's log is mirrored.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct MirrorRegister {
@@ -40,6 +43,7 @@ pub struct MirrorRegister {
 
 /// A range of a relay's log that one process wrote to one set of mirrors.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[serde(from = "EncodedSegment", into = "EncodedSegment")]
 pub struct Segment {
     /// The random id, from which the relay derives the segment's key.
     pub id: SegmentId,
@@ -53,12 +57,51 @@ pub struct Segment {
     pub mirrors: Vec<SegmentMirror>,
     /// How many of `mirrors` must sync a commit.
     pub quorum: usize,
+    /// A further mirror that gets images and no commits. It is in no quorum.
+    pub image_mirror: Option<MirrorAddress>,
+}
+
+/// Lists the image mirror last, with [`IMAGE_MIRROR_BOOT_ID`]. Release ae6e30d takes it for a mirror
+/// that lags, and so keeps it in the register.
+#[derive(Serialize, Deserialize)]
+struct EncodedSegment {
+    id: SegmentId,
+    epoch: u64,
+    writer_id: u64,
+    base: LogPosition,
+    mirrors: Vec<SegmentMirror>,
+    quorum: usize,
+}
+
+impl From<Segment> for EncodedSegment {
+    fn from(segment: Segment) -> Self {
+        let Segment { id, epoch, writer_id, base, mut mirrors, quorum, image_mirror } = segment;
+        let boot_id = IMAGE_MIRROR_BOOT_ID;
+        mirrors.extend(image_mirror.map(|address| SegmentMirror { address, boot_id }));
+        Self { id, epoch, writer_id, base, mirrors, quorum }
+    }
+}
+
+impl From<EncodedSegment> for Segment {
+    fn from(segment: EncodedSegment) -> Self {
+        let EncodedSegment { id, epoch, writer_id, base, mut mirrors, quorum } = segment;
+        let image_mirror = mirrors.pop_if(|mirror| mirror.boot_id == IMAGE_MIRROR_BOOT_ID);
+        // When ae6e30d releases the other mirrors, it counts the image mirror.
+        let quorum = if image_mirror.is_some() { quorum.min(mirrors.len()) } else { quorum };
+        let image_mirror = image_mirror.map(|mirror| mirror.address);
+        Self { id, epoch, writer_id, base, mirrors, quorum, image_mirror }
+    }
 }
 
 impl Segment {
+    /// Iterates over the mirrors that may store data of the segment, the image mirror last.
+    pub fn iterate_addresses(&self) -> impl Iterator<Item = &MirrorAddress> + Clone {
+        self.mirrors.iter().map(|mirror| &mirror.address).chain(&self.image_mirror)
+    }
+
     /// Returns whether the deposited key is masked, because a directory node stores the segment.
     pub fn has_masked_key(&self) -> bool {
-        self.mirrors.iter().any(|mirror| mirror.address.kind == MirrorKind::Directory)
+        self.iterate_addresses().any(|address| address.kind == MirrorKind::Directory)
     }
 }
 

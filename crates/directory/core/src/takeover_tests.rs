@@ -437,7 +437,8 @@ impl TestDirectory {
         };
         let (mirrors, quorum) = (seeds.iter().map(create_mirror).collect(), seeds.len());
         let (id, base) = (SegmentId(epoch.into()), LogPosition::default());
-        let segment = Segment { id, epoch, writer_id: 1, base, mirrors, quorum };
+        let segment =
+            Segment { id, epoch, writer_id: 1, base, mirrors, quorum, image_mirror: None };
         let operation = MirrorOperation::Append {
             segment,
             is_self_contained: false,

@@ -11,7 +11,7 @@
 //! An [image](crate::PackLabel) counts as one part with every key, while all of its packs are present.
 
 use std::cmp::Reverse;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Deserializer, Serialize};
 use vireo_protocol::mirror::{
@@ -232,6 +232,17 @@ impl<'a> Coverage<'a> {
     pub fn compute_for_mirror(copies: &'a [SegmentCopy], last_segment: &Segment) -> Self {
         let last_indexes = copies.iter().map(|copy| copy.last_index);
         Self::compute(copies, last_indexes.fold(last_segment.base.index, u64::max))
+    }
+
+    /// Selects the newest image of which `copies` have all packs, whether or not they have its log.
+    pub fn compute_for_newest_image(copies: &'a [SegmentCopy]) -> Option<Self> {
+        let labels = copies.iter().flat_map(|copy| &copy.parts).map(|part| &part.label);
+        let images = labels.filter(|label| label.pack.iter().any(|pack| pack.image.is_some()));
+        let indexes = BTreeSet::from_iter(images.map(|label| label.index));
+        let mut coverages = indexes.into_iter().rev().map(|index| Self::compute(copies, index));
+        coverages.find(|coverage| {
+            coverage.checkpoint_index == coverage.target_index && coverage.find_image().is_some()
+        })
     }
 
     /// Returns what one mirror can delete from its `copies`: nothing, unless it is complete.

@@ -82,8 +82,15 @@ mod tests {
             address: String::new(),
         };
         let (mirrors, base) = (vec![SegmentMirror { address, boot_id: 7 }; 2], create_position(1));
-        let segment =
-            Segment { id: SegmentId(1), epoch: 1, writer_id: 1, base, mirrors, quorum: 2 };
+        let segment = Segment {
+            id: SegmentId(1),
+            epoch: 1,
+            writer_id: 1,
+            base,
+            mirrors,
+            quorum: 2,
+            image_mirror: None,
+        };
         let mut seal = ExportSeal::new(segment, &[(0, Some(create_position(6)))]);
         seal.declare_lost(0);
         assert_eq!(seal.choose_base(true), None);

@@ -87,6 +87,31 @@ pub fn may_have_intact_copy(
     has_intact_copy(register, [copies, assumed_copies].concat())
 }
 
+/// Returns `copies` without the parts of all mirrors but one, if that one's image gives the state at
+/// `target_index`, and the other mirrors give it too. Of several such images it selects the newest.
+///
+/// A relay may serve before it has read that image, because it is not the only copy of any row.
+pub fn select_redundant_image(
+    copies: &[SegmentCopy],
+    target_index: u64,
+) -> Option<Vec<SegmentCopy>> {
+    let select_mirror = |mirror_index: usize| {
+        let mut selected = copies.to_vec();
+        let others = selected.iter_mut().filter(|copy| copy.mirror_index != mirror_index);
+        let other_copies = Vec::from_iter(others.map(|copy| {
+            let parts = std::mem::take(&mut copy.parts);
+            SegmentCopy { parts, ..copy.clone() }
+        }));
+        let coverage = Coverage::compute(&selected, target_index);
+        let image_index = coverage.find_image().map(|_| coverage.checkpoint_index)?;
+        let is_redundant = Coverage::compute(&other_copies, target_index).is_complete;
+        is_redundant.then_some((image_index, selected))
+    };
+    let mirror_indexes = BTreeSet::from_iter(copies.iter().map(|copy| copy.mirror_index));
+    let selections = mirror_indexes.into_iter().filter_map(select_mirror);
+    selections.max_by_key(|(image_index, _)| *image_index).map(|(_, selected)| selected)
+}
+
 /// Returns whether the `summaries` of `node` show data of a segment that names `mirror` and not `node`.
 ///
 /// An empty segment or its base proves nothing, because more candidates get those than are registered.
@@ -117,12 +142,13 @@ pub fn holds_copy(
 /// Returns the parts among one mirror's `copies` that interrupted backfills have left.
 ///
 /// A gap in the log separates them from the last segment. Parts that once completed a copy stay,
-/// because a restore may need them together with the logs of later mirrors.
+/// because a restore may need them together with the logs of later mirrors. So does the newest image.
 pub fn list_abandoned_parts(register: &MirrorRegister, copies: &[SegmentCopy]) -> Vec<Trim> {
     let mut copies = copies.to_vec();
     copies.sort_by_key(|copy| copy.epoch);
     let last_epoch = register.segments.last().map_or(0, |segment| segment.epoch);
-    let mut needed_ids = BTreeSet::new();
+    let image_parts = Coverage::compute_for_newest_image(&copies).map(|image| image.parts);
+    let mut needed_ids = BTreeSet::from_iter(image_parts.iter().flatten().map(|(_, part)| part.id));
     for segment in &register.segments {
         let Ok(index) = copies.binary_search_by_key(&segment.epoch, |copy| copy.epoch) else {
             continue;
@@ -175,6 +201,7 @@ mod tests {
             base: LogPosition { index, hash: 0 },
             mirrors: keys.iter().copied().map(create_mirror).collect(),
             quorum: 1,
+            image_mirror: None,
         };
         let segments = vec![create_segment(1, 0, &[0, 1]), create_segment(2, 10, &[2])];
         let register = MirrorRegister { epoch: 2, segments };

@@ -25,14 +25,17 @@ pub use coverage::{Coverage, LogRange, Part, PartLabel, SegmentCopy, Trim};
 pub use export_seal::ExportSeal;
 pub use former_copy::{
     FormerCopy, has_intact_copy, holds_copy, list_abandoned_parts, list_replaced_damage,
-    may_have_intact_copy,
+    may_have_intact_copy, select_redundant_image,
 };
-pub use image_schedule::{compute_image_lag, has_room_for_images};
+pub use image_schedule::{
+    compute_image_lag, compute_image_mirror_capacity, compute_image_mirror_lag,
+    has_room_as_image_mirror, has_room_for_images,
+};
 pub use lost_segments::{StoredCopy, find_lost_segment};
 pub use mask_key::MaskKey;
 pub use mirror::{Mirror, OpenSegment};
 pub use pack::{ImagePlan, PackDirectory, PackFile, PackId, PackLabel, PackReuse, StoredPack};
-pub use refresh::{Refresh, find_expired_log};
+pub use refresh::{Refresh, RefreshBudget, find_expired_log};
 pub use register::{InvalidSegment, apply_operation};
 pub use sealed_tails::{Adoption, LocalLog, create_writer_id};
 pub use source::{RegisterOutcome, Source};

@@ -55,7 +55,15 @@ pub fn find_lost_segment(
     // A start adopts the tail of the last segment, so it needs no hash of a base.
     let base = LogPosition { index: first.summary.first_index.saturating_sub(1), hash: 0 };
     let writer_id = create_writer_id(epoch, 0);
-    Some(Segment { id, epoch, writer_id, base, mirrors: mirrors.collect(), quorum: 1 })
+    Some(Segment {
+        id,
+        epoch,
+        writer_id,
+        base,
+        mirrors: mirrors.collect(),
+        quorum: 1,
+        image_mirror: None,
+    })
 }
 
 #[cfg(test)]

@@ -53,8 +53,15 @@ mod tests {
         let (kind, key) = (MirrorKind::Directory, directory_key.to_id());
         let address = MirrorAddress { kind, key, address: String::new() };
         let (mirrors, base) = (vec![SegmentMirror { address, boot_id: 1 }], LogPosition::default());
-        let segment =
-            Segment { id: SegmentId(1), epoch: 1, writer_id: 1, base, mirrors, quorum: 1 };
+        let segment = Segment {
+            id: SegmentId(1),
+            epoch: 1,
+            writer_id: 1,
+            base,
+            mirrors,
+            quorum: 1,
+            image_mirror: None,
+        };
         let segment_key = Cipher::derive(&relay_key, segment.id).to_deposited_key();
         let deposited_key = MaskKey::derive(&relay_key).apply_mask(&segment, &segment_key);
         assert_ne!(deposited_key, segment_key);

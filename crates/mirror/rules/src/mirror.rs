@@ -318,9 +318,9 @@ impl Mirror {
     ) {
         let is_stored = |segment: &&Segment| self.catalog.get_epoch((source, segment.id)).is_some();
         let segments = register.segments.iter().filter(is_stored);
-        let mut mirrors = segments.clone().flat_map(|segment| &segment.mirrors);
+        let mut mirrors = segments.clone().flat_map(Segment::iterate_addresses);
         if self.catalog.find_last_epoch(source) <= Some(register.epoch)
-            && mirrors.all(|mirror| mirror.address.key != own_key)
+            && mirrors.all(|mirror| mirror.key != own_key)
         {
             self.delete_segments(source, segments.map(|segment| segment.id).collect());
         }

@@ -13,19 +13,32 @@ pub struct Refresh {
     min_log_index: u64,
     /// The size of the present parts, as a fraction of the store.
     part_fraction: f64,
-
+    /// By how much they may grow before the log shrinks, likewise.
+    growth_fraction: f64,
     /// How overdue the refresh is: 0 if it may proceed slowly, and 1 or more if it must not pause.
     pub lag: f64,
 }
 
+/// What limits the parts that only make a copy smaller.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct RefreshBudget {
+    /// The size of the commits since the relay started.
+    pub commit_bytes: u64,
+    /// The size of the parts that it has sent since then.
+    pub sent_part_bytes: u64,
+    /// By how much the mirror lets the copy grow.
+    pub available_bytes: u64,
+}
+
 impl Refresh {
     /// Returns a refresh if the copy is too large for a store of `store_bytes`, or needs any log up
-    /// to `min_log_index`.
+    /// to `min_log_index`. While the mirror has room, the log grows until the commits have paid for a part.
     pub fn plan(
         coverage: &Coverage,
         copies: &[SegmentCopy],
         store_bytes: u64,
         min_log_index: u64,
+        budget: RefreshBudget,
     ) -> Option<Self> {
         let (log_index, store_bytes) = (coverage.checkpoint_index, store_bytes.max(1) as f64);
         let (part_bytes, log_bytes) = coverage.sum_needed_bytes(copies);
@@ -33,16 +46,27 @@ impl Refresh {
         let former_bytes =
             coverage.parts.iter().map(|(_, part)| part.label.store_bytes).max().unwrap_or(0) as f64;
         // Parts lack the tables' prefix compression, so they can be larger than the store.
-        let max_log_bytes = (store_bytes * REFRESH_RATIO - part_bytes).max(store_bytes / 4.0);
+        let mut max_log_bytes = (store_bytes * REFRESH_RATIO - part_bytes).max(store_bytes / 4.0);
+        let available_bytes = budget.available_bytes as f64;
+        let credit_bytes =
+            budget.commit_bytes as f64 * MAX_PART_SHARE - budget.sent_part_bytes as f64;
+        let mut max_paced_bytes = max_log_bytes;
+        if available_bytes > part_bytes + log_bytes {
+            max_paced_bytes = store_bytes * MAX_LOG_RATIO;
+            let has_credit = credit_bytes >= store_bytes;
+            max_log_bytes = store_bytes * if has_credit { LOG_RATIO } else { MAX_LOG_RATIO };
+        }
+        let growth_bytes = (available_bytes / 2.0 - store_bytes).max(MIN_EXCESS_BYTES);
         let is_due = log_index < min_log_index
             || log_bytes > max_log_bytes.max(MIN_EXCESS_BYTES)
             || former_bytes > store_bytes + (store_bytes / 5.0).max(MIN_EXCESS_BYTES);
-        let excess_fraction = log_bytes / max_log_bytes.max(MIN_EXCESS_BYTES) - 1.0;
+        let excess_fraction = log_bytes / max_paced_bytes.max(MIN_EXCESS_BYTES) - 1.0;
         (coverage.is_complete && is_due).then_some(Self {
             log_index,
             min_log_index,
             lag: if log_index < min_log_index { 1.0 } else { excess_fraction / MAX_PACED_EXCESS },
             part_fraction: part_bytes / store_bytes,
+            growth_fraction: (MAX_COPY_RATIO - REFRESH_RATIO).max(growth_bytes / store_bytes),
         })
     }
 
@@ -56,9 +80,8 @@ impl Refresh {
             sample.iter().filter(|row| row.0 < log_index).map(|row| row.1).sum::<u64>() as f64
         };
         let compute_fraction = |log_index| sum_bytes(log_index) / sum_bytes(u64::MAX).max(1.0);
-        let max_fraction = compute_fraction(self.log_index).max(self.part_fraction)
-            + MAX_COPY_RATIO
-            - REFRESH_RATIO;
+        let max_fraction =
+            compute_fraction(self.log_index).max(self.part_fraction) + self.growth_fraction;
         let record_count = index.checked_sub(self.log_index)?;
         let candidates = (1..=STEP_COUNT).filter_map(|step| {
             let log_index = (self.log_index + (record_count * step).div_ceil(STEP_COUNT))
@@ -91,7 +114,13 @@ pub fn find_expired_log<'a>(
 
 /// Two of a mirror's largest log files.
 const MAX_QUIET_LOG_BYTES: u64 = 128 << 20;
-/// The intended bound on the size of a copy, as a multiple of the store.
+/// The intended bound on the bytes of parts for each byte of commits.
+const MAX_PART_SHARE: f64 = 0.2;
+/// A log of this multiple of the store outlasts most rows, which its parts then omit.
+const LOG_RATIO: f64 = 3.0;
+/// A log of this multiple of the store pays for parts with all rows, and bounds the time of a restore.
+const MAX_LOG_RATIO: f64 = 6.0;
+/// The intended bound on the size of a copy on a mirror without spare room, as a multiple of the store.
 const MAX_COPY_RATIO: f64 = 2.25;
 const REFRESH_RATIO: f64 = 2.1;
 /// Less than this is not worth a new checkpoint.
@@ -113,7 +142,12 @@ mod tests {
     /// Simulates commits that each log `log_ratio` times the bytes that they store, and whose rows
     /// have each of `lifetimes` equally often. Returns the bytes of parts for each stored byte, and
     /// the highest ratio of the copy to the store.
-    fn simulate_copy(lifetimes: &[u64], log_ratio: f64, omits_rows: bool) -> (f64, f64) {
+    fn simulate_copy(
+        lifetimes: &[u64],
+        log_ratio: f64,
+        omits_rows: bool,
+        available_bytes: u64,
+    ) -> (f64, f64) {
         const COMMIT_COUNT: u64 = 4000;
         const ROW_BYTES: u64 = 1 << 30;
         let commit_bytes = ROW_BYTES * lifetimes.len() as u64;
@@ -138,7 +172,12 @@ mod tests {
             let copies = [copy.clone()];
             let mut part_bytes = copy.parts.first().map_or(0, |part| part.byte_count);
             let coverage = Coverage::compute(&copies, index);
-            if let Some(refresh) = Refresh::plan(&coverage, &copies, store_bytes, 0) {
+            let budget = RefreshBudget {
+                commit_bytes: ((index * commit_bytes) as f64 * log_ratio) as u64,
+                sent_part_bytes: sent_bytes,
+                available_bytes,
+            };
+            if let Some(refresh) = Refresh::plan(&coverage, &copies, store_bytes, 0, budget) {
                 let rows = Vec::from_iter(rows);
                 let log_index = refresh.choose_log_index(index, &rows).filter(|_| omits_rows);
                 let label = PartLabel { index, log_index, store_bytes, ..PartLabel::default() };
@@ -182,7 +221,7 @@ mod tests {
     fn copy_stays_within_its_bound_for_any_lifetimes() {
         for lifetimes in [&[200][..], &[140, 180, 220, 260], &[20, 50, 150, 600], &[u64::MAX]] {
             for log_ratio in [1.2, 1.6, 2.0, 2.2, 4.0] {
-                let (_, peak_ratio) = simulate_copy(lifetimes, log_ratio, true);
+                let (_, peak_ratio) = simulate_copy(lifetimes, log_ratio, true, 0);
                 assert!(
                     peak_ratio < MAX_COPY_RATIO + 0.03,
                     "{lifetimes:?} {log_ratio}: {peak_ratio}"
@@ -192,8 +231,22 @@ mod tests {
     }
 
     #[test]
+    fn parts_add_a_fifth_to_the_commits_on_a_mirror_with_room() {
+        for lifetimes in [&[200][..], &[140, 180, 220, 260], &[20, 50, 150, 600], &[u64::MAX]] {
+            for log_ratio in [1.2, 1.6, 2.0, 2.2, 4.0] {
+                let (part_ratio, peak_ratio) = simulate_copy(lifetimes, log_ratio, true, u64::MAX);
+                let share = part_ratio / log_ratio;
+                assert!(
+                    share <= MAX_PART_SHARE && peak_ratio < MAX_LOG_RATIO + 1.1,
+                    "{lifetimes:?} {log_ratio}: {share} {peak_ratio}"
+                );
+            }
+        }
+    }
+
+    #[test]
     fn rows_that_the_log_outlasts_are_sent_only_in_the_log() {
-        assert!(simulate_copy(&[200], 1.6, false).0 > 1.0);
-        assert!(simulate_copy(&[200], 1.6, true).0 < 0.1);
+        assert!(simulate_copy(&[200], 1.6, false, 0).0 > 1.0);
+        assert!(simulate_copy(&[200], 1.6, true, 0).0 < 0.1);
     }
 }

@@ -41,13 +41,12 @@ pub fn apply_operation(
                 return Ok(false);
             };
             let mut has_changed = false;
-            for Segment { mirrors, quorum, .. } in earlier.iter_mut().filter(|_| last.quorum > 0) {
-                let mirror_count = mirrors.len();
-                mirrors.retain(|mirror| {
-                    last.mirrors.iter().any(|item| item.address == mirror.address)
-                });
-                *quorum = mirrors.len().min(*quorum);
-                has_changed |= mirrors.len() < mirror_count;
+            let is_retained = |address: &_| last.iterate_addresses().any(|item| item == address);
+            for segment in earlier.iter_mut().filter(|_| last.quorum > 0) {
+                has_changed |= !segment.iterate_addresses().all(is_retained);
+                segment.mirrors.retain(|mirror| is_retained(&mirror.address));
+                segment.image_mirror = segment.image_mirror.take().filter(|item| is_retained(item));
+                segment.quorum = segment.mirrors.len().min(segment.quorum);
             }
             Ok(has_changed)
         }
@@ -75,8 +74,7 @@ fn validate_segment(segment: &Segment) -> Result<(), InvalidSegment> {
     if mirror_count > MAX_MIRROR_COUNT || !(mirror_count.min(1)..=mirror_count).contains(&quorum) {
         return Err(InvalidSegment::Quorum { quorum, mirror_count });
     }
-    let mut addresses = segment.mirrors.iter().map(|mirror| &mirror.address.address);
-    if addresses.any(|address| address.len() > MAX_MIRROR_ADDRESS_BYTES) {
+    if segment.iterate_addresses().any(|mirror| mirror.address.len() > MAX_MIRROR_ADDRESS_BYTES) {
         return Err(InvalidSegment::AddressLength);
     }
     Ok(())

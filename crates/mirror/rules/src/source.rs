@@ -2,7 +2,9 @@
 
 use std::collections::VecDeque;
 
-use vireo_protocol::mirror::{LogPosition, MirrorRegister, Segment, SegmentId, SegmentMirror};
+use vireo_protocol::mirror::{
+    LogPosition, MirrorAddress, MirrorRegister, Segment, SegmentId, SegmentMirror,
+};
 
 use crate::Adoption;
 
@@ -182,12 +184,14 @@ impl Source {
         id: SegmentId,
         mirrors: Vec<SegmentMirror>,
         quorum: usize,
+        image_mirror: Option<MirrorAddress>,
     ) -> Option<Segment> {
         if self.needs_base_copy || matches!(self.phase, Phase::Proposing(_) | Phase::Superseded) {
             return None;
         }
         let (epoch, writer_id) = (self.next_epoch(), self.writer_id);
-        let segment = Segment { id, epoch, writer_id, base: self.confirmed, mirrors, quorum };
+        let segment =
+            Segment { id, epoch, writer_id, base: self.confirmed, mirrors, quorum, image_mirror };
         self.phase = Phase::Proposing(segment.clone());
         Some(segment)
     }

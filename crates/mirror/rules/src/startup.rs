@@ -227,7 +227,15 @@ mod tests {
         let (id, mirrors) =
             (SegmentId(1), vec![SegmentMirror { address, boot_id: 0 }; mirror_count]);
         let (base, quorum) = (create_position(10), mirror_count);
-        let segments = vec![Segment { id, epoch: 3, writer_id: WRITER_ID, base, mirrors, quorum }];
+        let segments = vec![Segment {
+            id,
+            epoch: 3,
+            writer_id: WRITER_ID,
+            base,
+            mirrors,
+            quorum,
+            image_mirror: None,
+        }];
         let mut startup = Startup::new(MirrorRegister { epoch: 3, segments }, true);
         for (index, &tail) in tails.iter().enumerate() {
             let (tail, parts) = (Some(tail), Vec::new());

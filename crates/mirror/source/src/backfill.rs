@@ -8,11 +8,13 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep};
 use vireo_mirror_rules::{
-    Coverage, Refresh, SegmentCopy, Trim, apply_operation, compute_image_lag, find_expired_log,
-    has_room_for_images, list_abandoned_parts, list_replaced_damage,
+    Coverage, PackId, Refresh, RefreshBudget, SegmentCopy, Trim, apply_operation,
+    compute_image_lag, find_expired_log, has_room_for_images, list_abandoned_parts,
+    list_replaced_damage,
 };
 use vireo_protocol::mirror::{
     MirrorAddress, MirrorOffer, MirrorOperation, MirrorRefusal, MirrorRegister, MirrorRequest,
+    SegmentHandle,
 };
 use vireo_transport::LINK_MONITOR;
 
@@ -33,6 +35,8 @@ struct Backfill<'a> {
     checked_at: Instant,
     refresh_schedule: RefreshSchedule,
     upload: Option<ImageUpload>,
+    /// The packs of an upload that a connection error has ended, until the next plan reuses them.
+    interrupted_packs: Vec<PackId>,
     directories: DirectoryCache,
 }
 
@@ -67,6 +71,7 @@ impl MirrorSource {
             damaged_count: 0,
             refresh_schedule: RefreshSchedule::default(),
             upload: None,
+            interrupted_packs: Vec::new(),
             directories: DirectoryCache::new(),
             checked_at: *self.checked_at.lock(),
         };
@@ -78,8 +83,9 @@ impl MirrorSource {
             let is_lasting =
                 matches!(error, MirrorError::Store(_) | MirrorError::Refused(MirrorRefusal::Full));
             link.state.lock().is_upload_blocked |= is_lasting;
-            // The next plan reuses the packs that have arrived.
-            backfill.upload = None;
+            if let Some(upload) = backfill.upload.take().filter(|_| !is_lasting) {
+                backfill.interrupted_packs = upload.pack_ids;
+            }
             let pause = if is_lasting {
                 (started_at.elapsed() * 10).min(MAX_RETRY_DELAY)
             } else {
@@ -99,7 +105,10 @@ impl MirrorSource {
             sleep(DROP_INTERVAL).await;
             let mut expected = register.lock().clone();
             let (epoch, segments) = (expected.epoch, &expected.segments);
-            let needed_epoch = compute_first_needed_epoch(&links);
+            let image_epoch =
+                self.get_image_mirror().map(|mirror| mirror.state.lock().first_needed_epoch);
+            let needed_epoch =
+                compute_first_needed_epoch(&links).min(image_epoch.unwrap_or(u64::MAX));
             let operation = match segments.partition_point(|segment| segment.epoch < needed_epoch) {
                 0 => MirrorOperation::ReleaseFormerMirrors { epoch },
                 index => MirrorOperation::DropBefore { epoch, first_retained: segments[index].id },
@@ -124,9 +133,43 @@ pub(crate) fn compute_first_needed_epoch(links: &[Arc<Link>]) -> u64 {
     epochs.min().unwrap_or(0)
 }
 
+/// Returns the epoch before which no segment may hold a needed pack, so that the relay can drop those.
+pub(crate) fn compute_min_pack_epoch(
+    register: &MirrorRegister,
+    expired_log: Option<&SegmentCopy>,
+) -> u64 {
+    match register.segments.len() > MAX_IDLE_SEGMENT_COUNT {
+        true => register.epoch,
+        false => expired_log.map_or(0, |copy| register.epoch.min(copy.epoch + 1)),
+    }
+}
+
+/// Sends `trims` unless they equal `sent_trims`, and returns whether it has.
+pub(crate) async fn send_trims(
+    connection: &mut Connection,
+    handle: SegmentHandle,
+    trims: Vec<Trim>,
+    sent_trims: &mut Vec<Trim>,
+) -> Result<bool, MirrorError> {
+    if trims == *sent_trims {
+        return Ok(false);
+    }
+    for Trim { segment, through_index, part_ids } in trims.clone() {
+        connection.call(MirrorRequest::Trim { handle, segment, through_index, part_ids }).await?;
+    }
+    *sent_trims = trims;
+    Ok(true)
+}
+
 impl Backfill<'_> {
     async fn run_connection(&mut self) -> Result<Infallible, MirrorError> {
-        let mut connection = self.source.connect(&self.link.address).await?;
+        let (address, epoch) = (&self.link.address, self.link.handle.epoch);
+        let mut connection = self.source.connect(address).await?;
+        let segments = self.register.lock().segments.clone();
+        if segments.iter().any(|segment| segment.image_mirror.as_ref() == Some(address)) {
+            // No start has sealed an image mirror, and a late trim could remove a pack that is reused.
+            connection.fetch_segments(MirrorRequest::Seal { epoch: epoch - 1 }).await?;
+        }
         loop {
             if !self.run_step(&mut connection).await? {
                 sleep(POLL_INTERVAL).await;
@@ -154,6 +197,7 @@ impl Backfill<'_> {
         }
         let coverage = Coverage::compute_for_mirror(&copies, segment);
         self.check_suspect_segments(connection, &coverage, &copies).await?;
+        self.link.state.lock().checkpoint_index = coverage.checkpoint_index;
         self.link.state.lock().first_needed_epoch = coverage.get_first_needed_epoch();
 
         let target_index = self.update_usage(&offer, &coverage, &copies);
@@ -162,18 +206,21 @@ impl Backfill<'_> {
             true => [coverage.list_trims(&copies), damaged_trims].concat(),
             false => list_abandoned_parts(&register, &copies),
         };
-        self.retain_needed_packs(&mut trims, &copies);
-        if trims != self.sent_trims {
-            for Trim { segment, through_index, part_ids } in trims.clone() {
-                connection
-                    .call(MirrorRequest::Trim { handle, segment, through_index, part_ids })
-                    .await?;
-            }
-            self.sent_trims = trims;
+        let database = source.options.database.clone();
+        let store_bytes = database.collect_statistics().estimate_store_bytes();
+        let is_restoring = database.get_partial_files().is_some();
+        let uses_images = connection.serves_pages
+            && (is_restoring || has_room_for_images(&coverage, &offer, store_bytes));
+        // The first plan may reuse any pack.
+        let keeps_all_packs =
+            is_restoring || (uses_images && !coverage.is_complete && self.upload.is_none());
+        self.retain_needed_data(&mut trims, &copies, keeps_all_packs);
+        if send_trims(connection, handle, trims, &mut self.sent_trims).await? {
             return Ok(true);
         }
-        let store_bytes = source.options.database.collect_statistics().estimate_store_bytes();
-        let image_lag = compute_image_lag(&coverage, &copies, store_bytes);
+        let image_mirror = source.get_image_mirror();
+        let image_lag =
+            compute_image_lag(&coverage, &copies, &offer, store_bytes, image_mirror.is_some());
         if let Some(upload) = &mut self.upload {
             let is_urgent = !coverage.is_complete || target_index.is_some();
             let lag = if is_urgent { 1.0 } else { image_lag.unwrap_or(0.0) };
@@ -192,7 +239,6 @@ impl Backfill<'_> {
             *source.checked_at.lock() = self.checked_at;
             return Ok(true);
         }
-        let database = source.options.database.clone();
         let checkpoint_index = database.last_checkpoint().index;
         let min_index =
             if coverage.is_complete { target_index } else { Some(coverage.checkpoint_index) };
@@ -216,24 +262,36 @@ impl Backfill<'_> {
         if !has_room {
             self.refresh_schedule = RefreshSchedule::default();
         }
-        let refresh = Refresh::plan(&coverage, &copies, store_bytes, min_log_index)
+        let status = source.progress.lock().status.clone();
+        let budget = RefreshBudget {
+            commit_bytes: statistics.commit_bytes,
+            sent_part_bytes: status.checkpoint_bytes.saturating_sub(status.image_mirror_bytes),
+            available_bytes: offer.available_bytes,
+        };
+        let refresh = Refresh::plan(&coverage, &copies, store_bytes, min_log_index, budget)
             .filter(|_| has_room && checkpoint_index > coverage.checkpoint_index);
         let expired_log =
             find_expired_log(&coverage, &copies, database.get_expired_index()).filter(|_| has_room);
         self.link.state.lock().has_expired_log =
             expired_log.is_some_and(|copy| copy.segment == handle.id);
-        let needs_expired_segment = expired_log.is_some_and(|copy| {
-            (coverage.get_first_needed_epoch()..handle.epoch).contains(&copy.epoch)
-                && checkpoint_index >= copy.last_index.max(coverage.checkpoint_index)
-        });
+        let expired_log = expired_log.filter(|copy| copy.epoch < handle.epoch);
+        let mut min_epoch = compute_min_pack_epoch(&register, expired_log);
+        if let Some(mirror) = image_mirror {
+            // A segment is dropped only once neither mirror needs it.
+            let min_pack_epoch = &mut mirror.state.lock().min_pack_epoch;
+            *min_pack_epoch = min_epoch.max(*min_pack_epoch);
+            min_epoch = *min_pack_epoch;
+        }
+        let needs_expired_segment = has_room
+            && (1..min_epoch).contains(&coverage.get_first_needed_epoch())
+            && checkpoint_index
+                >= coverage.checkpoint_index.max(find_base_index(&register, min_epoch));
         // A lagging mirror cannot use a part that is ahead of its log.
         if checkpoint_index > coverage.target_index {
             return Ok(false);
         }
-        let (image, is_restoring) = (coverage.find_image(), database.get_partial_files().is_some());
-        if connection.serves_pages
-            && (is_restoring || has_room_for_images(&coverage, &offer, store_bytes))
-        {
+        let image = coverage.find_image();
+        if uses_images {
             let is_outdated = checkpoint_index > coverage.checkpoint_index
                 && (image_lag.is_some() || coverage.checkpoint_index < min_log_index);
             let has_deleted_rows = needs_expired_segment
@@ -242,19 +300,15 @@ impl Backfill<'_> {
                 || (has_room && is_outdated)
                 || (has_deleted_rows && !is_restoring)
             {
-                let min_epoch = match expired_log.filter(|_| needs_expired_segment) {
-                    _ if register.segments.len() > MAX_IDLE_SEGMENT_COUNT => handle.epoch,
-                    Some(copy) => copy.epoch + 1,
-                    None => 0,
-                };
-                self.upload = Some(
-                    source
-                        .plan_image(connection, &copies, min_epoch, &mut self.directories)
-                        .await?,
-                );
+                let (address, directories) = (&self.link.address, &mut self.directories);
+                let upload =
+                    source.plan_image(connection, address, &copies, min_epoch, directories).await;
+                self.upload = Some(upload.inspect_err(|error| self.record_read_error(error))?);
             }
+            self.interrupted_packs.clear();
             return Ok(self.upload.is_some());
         }
+        self.interrupted_packs.clear();
         let refresh = refresh.filter(|_| image.is_none());
         let is_due =
             !coverage.is_complete || refresh.is_some() || needs_expired_segment || image.is_some();
@@ -265,18 +319,29 @@ impl Backfill<'_> {
         Ok(is_due)
     }
 
-    /// Removes from `trims` the packs of an unfinished upload, and all packs while a restore reads them.
-    fn retain_needed_packs(&self, trims: &mut [Trim], copies: &[SegmentCopy]) {
-        let is_restoring = self.source.options.database.get_partial_files().is_some();
-        let upload_ids =
-            BTreeSet::from_iter(self.upload.iter().flat_map(|upload| &upload.pack_ids));
+    /// Removes from `trims` the packs of an unfinished upload, and the log that a returning mirror needs.
+    fn retain_needed_data(
+        &self,
+        trims: &mut [Trim],
+        copies: &[SegmentCopy],
+        keeps_all_packs: bool,
+    ) {
+        let upload_ids = self.upload.iter().flat_map(|upload| &upload.pack_ids);
+        let upload_ids = BTreeSet::from_iter(upload_ids.chain(&self.interrupted_packs));
         let parts = copies.iter().flat_map(|copy| &copy.parts);
         let needed = parts.filter(|part| {
-            part.label.pack.as_ref().is_some_and(|pack| upload_ids.contains(&pack.id))
+            part.label
+                .pack
+                .as_ref()
+                .is_some_and(|pack| keeps_all_packs || upload_ids.contains(&pack.id))
         });
         let needed_ids = BTreeSet::from_iter(needed.map(|part| part.id));
+        let keeps_log = self.source.awaits_returning_mirror();
         for trim in trims {
-            trim.part_ids.retain(|id| !is_restoring && !needed_ids.contains(id));
+            trim.part_ids.retain(|id| !needed_ids.contains(id));
+            if keeps_log {
+                trim.through_index = 0;
+            }
         }
     }
 
@@ -349,36 +414,32 @@ impl Backfill<'_> {
         Ok(())
     }
 
-    /// Reads what a restore would read. The mirror's own checksums cannot expose the mirror.
     async fn check_copy(
         &mut self,
         connection: &mut Connection,
         reads: Vec<PlannedRead>,
     ) -> Result<(), MirrorError> {
-        for read in reads {
-            let read_all = async {
-                let mut reader = self.source.start_read(connection, read).await?;
-                while reader.receive_records().await?.is_some() {}
-                Ok::<_, MirrorError>(())
-            };
-            let Err(error) = read_all.await else { continue };
-            if error.is_damage() || error == MirrorRefusal::NotFound.into() {
-                tracing::error!("{} has failed a check: {error}", self.link.address);
-                self.source.update_status(|status| status.damage_count += 1);
-                self.checked_at = Instant::now();
-                self.source.suspect_segments.lock().record_damage(self.link.handle.epoch);
-                let mut connection = self.source.connect(&self.link.address).await?;
-                let result = connection.call(MirrorRequest::ReportDamage(read.segment)).await;
-                self.link.state.lock().is_damaged = true;
-                result?;
-            }
-            return Err(error);
+        let result = self.source.read_back(connection, &self.link.address, reads).await;
+        result.inspect_err(|error| self.record_read_error(error))
+    }
+
+    /// After damage, only a new segment makes the mirror complete, because it may ignore the report.
+    fn record_read_error(&mut self, error: &MirrorError) {
+        if error.is_damage() {
+            self.checked_at = Instant::now();
+            self.source.suspect_segments.lock().record_damage(self.link.handle.epoch);
+            self.link.state.lock().is_damaged = true;
         }
-        Ok(())
     }
 }
 
-const POLL_INTERVAL: Duration = Duration::from_secs(1);
+/// Returns the index at which the segments before `epoch` end.
+fn find_base_index(register: &MirrorRegister, epoch: u64) -> u64 {
+    let segment = register.segments.iter().find(|segment| segment.epoch >= epoch);
+    segment.map_or(0, |segment| segment.base.index)
+}
+
+pub(crate) const POLL_INTERVAL: Duration = Duration::from_secs(1);
 const DROP_INTERVAL: Duration = Duration::from_secs(1);
 const MAX_RETRY_DELAY: Duration = Duration::from_mins(1);
 /// Restarts add segments to a copy that is complete. Above this number, a checkpoint replaces them.

@@ -3,6 +3,7 @@
 //! The records come from the mirrors that have replaced it, and go into the next segment before that
 //! is proposed, as at a start. Commits continue meanwhile.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use futures_util::StreamExt;
@@ -13,7 +14,8 @@ use vireo_mirror_rules::{Cipher, FormerCopy};
 use vireo_protocol::mirror::{MirrorAddress, MirrorRefusal, MirrorRequest, MirrorResponse};
 
 use crate::client::{Connection, MirrorError};
-use crate::download::{Frame, MAX_QUEUED_FRAME_COUNT, Plan, list_mirrors};
+use crate::download::{Frame, MAX_QUEUED_FRAME_COUNT, Plan, Purpose, list_mirrors};
+use crate::link::Link;
 use crate::serve::Supervisor;
 use crate::survey::OpenMirror;
 use crate::transfer::{encrypt_frames, plan_log_reads};
@@ -29,9 +31,17 @@ pub(crate) enum CatchUp {
 
 impl Supervisor<'_> {
     /// Returns for how long a backfill to `next_mirrors` waits for the return of an unreachable
-    /// mirror that they replace. That mirror's disk has the older data meanwhile.
+    /// mirror that they replace. That mirror's disk has the older data meanwhile. A former image mirror
+    /// lacks too little to wait.
     pub fn compute_backfill_delay(&self, next_mirrors: &[OpenMirror]) -> Duration {
-        let may_return = self.source.list_links().iter().any(|link| {
+        let should_wait = !self.is_promoted && self.may_mirror_return(next_mirrors);
+        let store_bytes = if should_wait { self.source.placement.lock().store_bytes } else { 0 };
+        MAX_BACKFILL_DELAY.mul_f64((store_bytes as f64 / FULL_DELAY_STORE_BYTES).min(1.0))
+    }
+
+    /// Returns whether `next_mirrors` replace one that may only be restarting or unreachable.
+    pub fn may_mirror_return(&self, next_mirrors: &[OpenMirror]) -> bool {
+        self.source.list_links().iter().any(|link| {
             let problem = &link.state.lock().problem;
             next_mirrors.iter().all(|mirror| mirror.address != link.address)
                 && matches!(
@@ -42,16 +52,18 @@ impl Supervisor<'_> {
                             | MirrorError::Refused(MirrorRefusal::Sealed)
                     )
                 )
-        });
-        let store_bytes = if may_return { self.source.placement.lock().store_bytes } else { 0 };
-        MAX_BACKFILL_DELAY.mul_f64((store_bytes as f64 / FULL_DELAY_STORE_BYTES).min(1.0))
+        })
     }
 
     /// Returns the current mirrors with an incomplete one replaced by a former mirror, which comes
-    /// first, if that holds more of the store and is still a good choice.
+    /// first, if that holds more of the store and is still a good choice. A former image mirror is replaced
+    /// even if it is complete, because the two would otherwise exchange roles with a copy of the store.
     pub async fn find_returned_mirror(&self) -> Option<Vec<MirrorAddress>> {
         let (source, mut links) = (self.source, self.source.list_links());
-        let index = links.iter().position(|link| link.state.lock().first_needed_epoch == 0)?;
+        let is_replaceable = |link: &Arc<Link>| {
+            link.state.lock().first_needed_epoch == 0 || source.awaits_returning_mirror()
+        };
+        let index = links.iter().position(is_replaceable)?;
         let mut register = self.register.lock().clone();
         // A mirror before the last complete one can lack more log than the store has rows.
         register.segments.retain(|segment| segment.epoch >= self.first_needed_epoch);
@@ -76,7 +88,7 @@ impl Supervisor<'_> {
             former_mirrors.into_iter().map(&check_mirror).collect();
         loop {
             if let Some(mirrors) = checks.next().await? {
-                return Some(mirrors).filter(|_| replaced.state.lock().first_needed_epoch == 0);
+                return Some(mirrors).filter(|_| is_replaceable(&replaced));
             }
         }
     }
@@ -107,13 +119,14 @@ impl Supervisor<'_> {
         let register = self.register.lock().clone();
         for _ in 0..MAX_ROUND_COUNT {
             let target = self.pipeline.retain_later_entries();
-            let download = self.source.plan_download(&register, target, &[], move |coverage| {
-                Ok(plan_log_reads(coverage, last_index).map(|reads| Plan {
-                    reads,
-                    prefix: None,
-                    image: None,
-                }))
-            });
+            let download =
+                self.source.plan_download(&register, target, Purpose::CatchUp, move |coverage| {
+                    Ok(plan_log_reads(coverage, last_index).map(|reads| Plan {
+                        reads,
+                        prefix: None,
+                        image: None,
+                    }))
+                });
             let download = match download.await {
                 Err(_) if last_index == first_index => return Ok(false),
                 result => result?,

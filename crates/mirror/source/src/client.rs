@@ -56,6 +56,8 @@ pub(crate) struct Connection {
     pub responses: ResponseReader,
     /// Whether the mirror serves `ReadPages`, without which an image is useless.
     pub serves_pages: bool,
+    /// Whether its uploads count as an image mirror's.
+    pub is_image_mirror: bool,
 }
 
 pub(crate) struct RequestWriter(FramedWrite<WriteHalf<ClientStream>, FrameCodec<MirrorRequest>>);
@@ -115,6 +117,7 @@ impl MirrorSource {
             )),
             responses: ResponseReader { frames, monitor, response_timeout: RESPONSE_TIMEOUT },
             serves_pages,
+            is_image_mirror: false,
         };
         if let Some(export) = &self.export {
             connection.call(MirrorRequest::Export(export.relay)).await?;

@@ -20,6 +20,8 @@ pub struct MirrorConfig {
     pub count: usize,
     /// How many of them must sync a commit.
     pub quorum: usize,
+    /// A store of this size in MiB gets an image mirror, if `count` is 1.
+    pub large_store_mib: u64,
     /// Relays with the same label never mirror each other.
     pub failure_domain: Option<String>,
     /// Mirrors that are preferred to all relays.
@@ -46,6 +48,7 @@ impl Default for MirrorConfig {
             discard_copies: false,
             count: 1,
             quorum: 1,
+            large_store_mib: 256,
             failure_domain: None,
             standalone: Vec::new(),
             check_interval: Duration::from_hours(24),

@@ -1,14 +1,16 @@
 //! Finds data on the mirrors that a register lists, and reads it.
 
 use std::collections::BTreeSet;
+use std::time::Duration;
 
 use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
 use tokio::sync::mpsc;
-use vireo_mirror_rules::{Coverage, IntegrityError, Record, SegmentCopy};
+use tokio::time::timeout;
+use vireo_mirror_rules::{Coverage, IntegrityError, Record, SegmentCopy, select_redundant_image};
 use vireo_protocol::mirror::{
     FRAME_BLOCK_BYTES, LogPosition, MirrorAddress, MirrorRegister, MirrorRequest, ReadRange,
-    SegmentId,
+    Segment, SegmentId,
 };
 use vireo_storage::StoreError;
 
@@ -38,10 +40,21 @@ impl Plan {
     }
 }
 
+/// Who reads the mirrors.
+#[derive(Clone, Copy)]
+pub(crate) enum Purpose<'a> {
+    /// A start or an exporter. It uses `failed_copies` last, in their order.
+    Restore { failed_copies: &'a [CopyId] },
+    /// The running writer.
+    CatchUp,
+}
+
 /// A plan, and a connection to each mirror that it reads.
 pub(crate) struct Download<'a> {
     source: &'a MirrorSource,
     pub plan: Plan,
+    /// Whether the plan has an image, and other mirrors than the image's hold a complete copy.
+    pub is_redundant: bool,
     target: LogPosition,
     pub connections: Vec<(MirrorAddress, Connection)>,
 }
@@ -71,31 +84,55 @@ impl DownloadError {
 
 impl MirrorSource {
     /// Asks the mirrors of `register` what they hold, until `select_reads` finds a plan in the data
-    /// for `target`. Damaged copies are the last resort, and then `failed_copies` in their order.
+    /// for `target`. Damaged copies are the last resort. For a large plan it prefers a redundant image.
     pub(crate) async fn plan_download(
         &self,
         register: &MirrorRegister,
         target: LogPosition,
-        failed_copies: &[CopyId],
+        purpose: Purpose<'_>,
         select_reads: impl Fn(&Coverage) -> Result<Option<Plan>, SourceError>,
     ) -> Result<Download<'_>, RestoreError> {
+        let (failed_copies, is_restore) = match purpose {
+            Purpose::Restore { failed_copies } => (failed_copies, true),
+            Purpose::CatchUp => (&[][..], false),
+        };
+        let last_segment = register.segments.iter().rfind(|segment| !segment.mirrors.is_empty());
+        let mut awaited_mirrors =
+            Vec::from_iter(last_segment.into_iter().flat_map(Segment::iterate_addresses));
         let mut answers = FuturesUnordered::new();
         for mirror in list_mirrors(register) {
+            // The previous writer must trim no pack that this restore reads.
+            let request = match last_segment {
+                Some(segment) if is_restore && segment.image_mirror.as_ref() == Some(&mirror) => {
+                    MirrorRequest::Seal { epoch: segment.epoch }
+                }
+                _ => MirrorRequest::ListSegments,
+            };
             answers.push(async move {
                 let list_segments = async {
                     let mut connection = self.connect_to_copy(register, &mirror).await?;
-                    Ok((connection.fetch_segments(MirrorRequest::ListSegments).await?, connection))
+                    Ok((connection.fetch_segments(request).await?, connection))
                 };
                 (list_segments.await, mirror)
             });
         }
         let select_reads = |copies: &[_]| select_reads(&Coverage::compute(copies, target.index));
+        let is_large = |plan: &Plan| {
+            is_restore
+                && plan.prefix.is_none_or(|prefix| prefix.index == 0)
+                && plan.sum_bytes() > MAX_SMALL_PLAN_BYTES
+        };
         let (mut connections, mut failures) = (Vec::new(), Vec::new());
         let (mut copies, mut suspect_copies) = (Vec::<SegmentCopy>::new(), Vec::new());
         let mut plan = select_reads(&copies)?;
-        while plan.is_none()
-            && let Some((answer, mirror)) = answers.next().await
-        {
+        while let Some((answer, mirror)) = match &plan {
+            None => answers.next().await,
+            Some(plan) if is_large(plan) && !awaited_mirrors.is_empty() => {
+                timeout(OTHER_MIRROR_TIMEOUT, answers.next()).await.ok().flatten()
+            }
+            Some(_) => None,
+        } {
+            awaited_mirrors.retain(|awaited| **awaited != mirror);
             let (summaries, connection) = match answer {
                 Ok(answer) => answer,
                 Err(error) => {
@@ -113,6 +150,13 @@ impl MirrorSource {
             connections.push((mirror, connection));
             plan = select_reads(&copies)?;
         }
+        let redundant_copies = plan.as_ref().filter(|plan| is_large(plan));
+        let redundant_copies =
+            redundant_copies.and_then(|_| select_redundant_image(&copies, target.index));
+        if let Some(copies) = &redundant_copies {
+            plan = select_reads(copies)?;
+        }
+        let is_redundant = redundant_copies.is_some();
         // The damage may lie outside the needed data, or have been repaired.
         suspect_copies.sort_by_key(|&(rank, _)| rank);
         let mut suspect_copies = suspect_copies.into_iter();
@@ -124,7 +168,7 @@ impl MirrorSource {
         }
         failures.sort_by(|first, second| first.0.cmp(&second.0));
         match plan {
-            Some(plan) => Ok(Download { source: self, plan, target, connections }),
+            Some(plan) => Ok(Download { source: self, plan, is_redundant, target, connections }),
             None if failures.is_empty() => Err(RestoreError::Incomplete(target.index)),
             None => Err(RestoreError::Unreachable(failures)),
         }
@@ -177,8 +221,11 @@ impl Download<'_> {
 
 /// Returns each mirror of `register` once.
 pub(crate) fn list_mirrors(register: &MirrorRegister) -> BTreeSet<MirrorAddress> {
-    let mirrors = register.segments.iter().flat_map(|segment| &segment.mirrors);
-    mirrors.map(|mirror| mirror.address.clone()).collect()
+    register.segments.iter().flat_map(Segment::iterate_addresses).cloned().collect()
 }
 
 pub(crate) const MAX_QUEUED_FRAME_COUNT: usize = 16;
+/// A plan of this size is read in about the time of the rest of a start.
+const MAX_SMALL_PLAN_BYTES: u64 = 32 << 20;
+/// Without the other mirror's answer, a relay reads a whole copy before it serves.
+const OTHER_MIRROR_TIMEOUT: Duration = Duration::from_secs(3);

@@ -7,8 +7,8 @@ use futures_util::stream::FuturesUnordered;
 use tokio::time::{Instant, timeout};
 use vireo_mirror_rules::{Cipher, Record, RegisterOutcome, Source};
 use vireo_protocol::mirror::{
-    MAX_SEGMENT_COUNT, MirrorAddress, MirrorKind, MirrorOperation, MirrorRegister, SegmentId,
-    SegmentMirror,
+    MAX_SEGMENT_COUNT, MirrorAddress, MirrorKind, MirrorOperation, MirrorRegister, Segment,
+    SegmentId,
 };
 use vireo_reliability::Backoff;
 
@@ -53,7 +53,9 @@ impl<'a> FirstSegment<'a> {
         let mirrors = copies.map_err(|(mirror, error)| self.record_copy_failure(mirror, error))?;
         rules.handle_base_copied();
         let segment_mirrors = mirrors.iter().map(OpenMirror::to_segment_mirror).collect();
-        let segment = rules.propose_segment(id, segment_mirrors, source.options.config.quorum);
+        let image_mirror = source.carry_image_mirror(register, &mirrors);
+        let segment =
+            rules.propose_segment(id, segment_mirrors, source.options.config.quorum, image_mirror);
         let segment = segment.expect("the base is copied, and nothing else is proposed");
         let masked = register.segments.iter().filter(|segment| segment.has_masked_key());
         let keys = Vec::from_iter(masked.map(|item| (item.id, source.derive_deposited_key(item))));
@@ -115,9 +117,9 @@ impl<'a> FirstSegment<'a> {
     fn list_candidates(&self, register: &MirrorRegister) -> Vec<MirrorAddress> {
         let options = &self.source.options;
         let segment = register.segments.iter().rfind(|segment| !segment.mirrors.is_empty());
-        let previous = segment.into_iter().flat_map(|segment| &segment.mirrors);
+        let previous = segment.into_iter().flat_map(Segment::iterate_addresses);
         let mut candidates = Vec::new();
-        for SegmentMirror { address, .. } in previous {
+        for address in previous {
             candidates.extend(self.source.list_successors(address));
             candidates.push(address.clone());
         }

@@ -8,7 +8,9 @@ use vireo_mirror_rules::{
     SegmentCopy, StoredPack,
 };
 use vireo_protocol::encode;
-use vireo_protocol::mirror::{Block, FRAME_BLOCK_BYTES, MirrorRequest, PAGE_BYTES, SegmentHandle};
+use vireo_protocol::mirror::{
+    Block, FRAME_BLOCK_BYTES, MirrorAddress, MirrorRequest, PAGE_BYTES, SegmentHandle,
+};
 use vireo_storage::{FORMAT_VERSION, ImageFile, OpenImage};
 
 use crate::client::{Connection, MirrorError};
@@ -23,6 +25,17 @@ pub(crate) struct ImageUpload {
     /// The packs to send, as indexes of the image's files.
     new_packs: VecDeque<Vec<usize>>,
     expired_index: u64,
+    /// The size of the files that the plan found missing.
+    pub unsent_bytes: u64,
+    /// The size of this process's commits up to the image.
+    pub flushed_bytes: u64,
+}
+
+impl ImageUpload {
+    /// Returns the index of the image's last commit.
+    pub fn get_index(&self) -> u64 {
+        self.image.image.index
+    }
 }
 
 /// The directories of the packs of one mirror.
@@ -34,6 +47,7 @@ impl MirrorSource {
     pub(crate) async fn plan_image(
         &self,
         connection: &mut Connection,
+        mirror: &MirrorAddress,
         copies: &[SegmentCopy],
         min_epoch: u64,
         cache: &mut DirectoryCache,
@@ -50,8 +64,14 @@ impl MirrorSource {
         let unknown = Vec::from_iter(
             unknown.map(|&(copy, part, label)| PackLocation::new(copy, part, label)),
         );
-        let directories = self.read_directories(connection, &unknown).await?;
-        cache.extend(unknown.iter().map(|pack| pack.id).zip(directories));
+        for packs in unknown.chunk_by(|first, second| first.segment == second.segment) {
+            match self.read_directories(connection, packs).await {
+                Ok(directories) => cache.extend(packs.iter().map(|pack| pack.id).zip(directories)),
+                Err(error) => {
+                    return Err(self.report_damage(mirror, packs[0].segment, error).await);
+                }
+            }
+        }
 
         let database = self.options.database.clone();
         // Read first, so that the image lacks the files which that purge has removed.
@@ -71,7 +91,10 @@ impl MirrorSource {
         }));
         let ImagePlan { reused_packs, new_packs } =
             ImagePlan::compute(&files, &stored_packs, reuse);
+        let page_counts = new_packs.iter().flatten().map(|&index| files[index].0.page_count);
         Ok(ImageUpload {
+            unsent_bytes: page_counts.sum::<u64>() * PAGE_BYTES as u64,
+            flushed_bytes: image.flushed_bytes,
             image,
             pack_ids: reused_packs,
             new_packs: new_packs.into(),

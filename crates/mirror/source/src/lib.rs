@@ -2,7 +2,7 @@
 //!
 //! [`MirrorSource::run`] takes the place of a single node's `Store`. It starts (`start`, `restore`),
 //! then commits to the local log and the mirrors in parallel (`pipeline`, `link`), keeps their
-//! copies complete and small (`backfill`), and replaces a mirror that fails (`serve`, `placement`).
+//! copies complete and small (`backfill`, `image_mirror`), and replaces a mirror that fails (`serve`, `placement`).
 
 mod backfill;
 mod catch_up;
@@ -14,6 +14,8 @@ mod export;
 mod fallback_exporters;
 mod first_segment;
 mod image_download;
+mod image_mirror;
+mod image_mirror_choice;
 mod image_upload;
 mod link;
 mod local;

@@ -52,6 +52,8 @@ pub(crate) struct LinkState {
     pub synced_sequence: u64,
     /// The oldest segment that the mirror's own complete copy needs; 0 while it has none.
     pub first_needed_epoch: u64,
+    /// It may lack the log up to this index.
+    pub checkpoint_index: u64,
     /// Whether its copy of the current segment has failed a check.
     pub is_damaged: bool,
     /// Whether its quota or the local store has made the last upload of a part fail.

@@ -12,7 +12,7 @@ use vireo_protocol::encode;
 use vireo_protocol::mirror::LogPosition;
 use vireo_state::{Key, prefixes};
 use vireo_storage::{
-    CommitLog, Database, Image, ImageOrigin, PartialFiles, StoreError, append_put,
+    CommitLog, Database, Image, ImageOrigin, PageRange, PartialFiles, StoreError, append_put,
 };
 
 use crate::run_blocking;
@@ -148,7 +148,7 @@ impl LocalStore {
         head: LocalLog,
         image: &Image,
         origin: ImageOrigin,
-        write_pages: impl FnOnce(&PartialFiles) -> Result<(), StoreError>,
+        write_pages: impl FnMut(&PartialFiles, Vec<PageRange>) -> Result<(), StoreError>,
         batches: impl Iterator<Item = Result<Bytes, StoreError>>,
     ) -> Result<(), StoreError> {
         let batches = batches.chain([Ok(add_head(&[], head))]);

@@ -241,6 +241,12 @@ impl Placement {
         ranked.filter(is_reachable_relay).cloned().collect()
     }
 
+    /// Returns the candidates that are known to work, best first.
+    pub fn list_usable_candidates(&self) -> Vec<MirrorAddress> {
+        let ranked = self.rank_candidates(&[]).into_iter();
+        ranked.filter(|(_, rank)| !rank.is_unusable).map(|(address, _)| address.clone()).collect()
+    }
+
     /// Returns the best set of at most `count` mirrors that are known to work. The `working_mirrors`
     /// stay unless others are clearly better.
     pub fn select_best(

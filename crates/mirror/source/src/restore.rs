@@ -13,7 +13,9 @@ use vireo_protocol::mirror::{LogPosition, MirrorAddress, MirrorRegister};
 use vireo_storage::{FORMAT_VERSION, ImageOrigin, PartialFiles, StoreError, SweepThreshold};
 
 use crate::client::MirrorError;
-use crate::download::{CopyId, Download, DownloadError, Frame, MAX_QUEUED_FRAME_COUNT, Plan};
+use crate::download::{
+    CopyId, Download, DownloadError, Frame, MAX_QUEUED_FRAME_COUNT, Plan, Purpose,
+};
 use crate::image_download::{ImageDownload, ImagePacks};
 use crate::local::{LocalStore, StoreHandle, add_head};
 use crate::transfer::{plan_full_reads, plan_log_reads};
@@ -50,7 +52,7 @@ impl<'a> Restorer<'a> {
     /// Makes `store` end at the base of `adoption`. If its log up to `prefix` is a prefix of that,
     /// the rest can be committed to it. Otherwise it is replaced, once all data is authenticated.
     /// A replacement ends with `local_records`, which no mirror has. An empty store instead gets only the
-    /// required pages of a large image, and the others while it serves.
+    /// required pages of a large image that is not the only copy, and the others while it serves.
     ///
     /// If the store `is_outdated`, so that it can never serve, and its replacement does not fit beside
     /// it, the data is authenticated first, and read again into an empty store.
@@ -73,7 +75,12 @@ impl<'a> Restorer<'a> {
                 move |coverage: &Coverage| select_reads(coverage, prefix, available_bytes);
             let open_download = async {
                 let mut download = source
-                    .plan_download(register, target, &self.failed_copies, select_reads)
+                    .plan_download(
+                        register,
+                        target,
+                        Purpose::Restore { failed_copies: &self.failed_copies },
+                        select_reads,
+                    )
                     .await?;
                 let total_bytes = download.plan.sum_bytes();
                 match should_clear_store {
@@ -86,11 +93,11 @@ impl<'a> Restorer<'a> {
                 }
             };
             let (image, download, total_bytes) = tokio::select! {
-            result = open_download => result?,
-                            () = &mut declaration => return Err(RestoreError::Interrupted),
-                        };
+                result = open_download => result?,
+                () = &mut declaration => return Err(RestoreError::Interrupted),
+            };
             let image = image.transpose().map_err(|error| self.record_failure(error))?;
-            let (continued_log, log_bytes) = (download.plan.prefix, download.plan.sum_bytes());
+            let (continued_log, is_redundant) = (download.plan.prefix, download.is_redundant);
             let progress =
                 Arc::new(RestoreProgress::start(source, total_bytes, continued_log, target));
             let (sender, records) = mpsc::channel(MAX_QUEUED_FRAME_COUNT);
@@ -105,8 +112,8 @@ impl<'a> Restorer<'a> {
                     Ok(())
                 };
                 tokio::select! {
-                result = read => Ok(result),
-                () = &mut declaration => Err(RestoreError::Interrupted),
+                    result = read => Ok(result),
+                    () = &mut declaration => Err(RestoreError::Interrupted),
                 }
             };
             let (local_records, stop, image_progress) =
@@ -115,9 +122,15 @@ impl<'a> Restorer<'a> {
                 let records = iterate_records(records).chain(local_records.into_iter().map(Ok));
                 let head = LocalLog { tail: adoption.base, writer_id: adoption.writer_id };
                 match image {
-                    Some(image) => {
-                        install_image(store, head, image, records, log_bytes, stop, &image_progress)
-                    }
+                    Some(image) => install_image(
+                        store,
+                        head,
+                        image,
+                        records,
+                        is_redundant,
+                        stop,
+                        &image_progress,
+                    ),
                     None if should_clear_store => Ok(clear_store(store, records)?),
                     None => Ok(install_records(store, continued_log, head, records)?),
                 }
@@ -176,7 +189,7 @@ fn describe_failures(failures: &[(MirrorAddress, MirrorError)]) -> String {
 }
 
 /// Prefers the log after `prefix`, unless its records are so many that a sync for each takes longer
-/// than a replacement of the store, and `available_bytes` suffice for that.
+/// than a replacement of the store, and `available_bytes` suffice for that. An empty store prefers an image.
 fn select_reads(
     coverage: &Coverage,
     prefix: Option<LogPosition>,
@@ -194,7 +207,8 @@ fn select_reads(
         prefix: None,
         image: ImagePacks::from_coverage(coverage),
     });
-    if let Some(tail) = prefix
+    let has_image = replacement.as_ref().is_some_and(|plan| plan.image.is_some());
+    if let Some(tail) = prefix.filter(|tail| tail.index > 0 || !has_image)
         && let Some(reads) = plan_log_reads(coverage, tail.index)
         && replacement.as_ref().map(Plan::sum_bytes).is_none_or(|byte_count| {
             coverage.target_index - tail.index
@@ -281,33 +295,26 @@ async fn open_image(
     )))
 }
 
-/// Replaces the store with `download` and the later `records`. It cancels `stop` once it has read the
-/// pages that it waits for. Blocks.
+/// Replaces the store with `download` and the later `records`, and then cancels `stop`. Blocks.
 fn install_image(
     store: &mut LocalStore,
     head: LocalLog,
     download: Arc<ImageDownload>,
     records: impl Iterator<Item = Result<Record, StoreError>>,
-    log_bytes: u64,
+    is_redundant: bool,
     stop: CancellationToken,
     progress: &RestoreProgress,
 ) -> Result<(), DownloadError> {
-    let (source, guard, mut read_error) = (&progress.source, stop.clone().drop_guard(), None);
-    let origin = if source.export.is_some() { ImageOrigin::Untrusted } else { ImageOrigin::Own };
+    let (source, _guard, mut read_error) = (&progress.source, stop.clone().drop_guard(), None);
     // Any other store may be worth more than an incomplete one, and a relay without mirrors releases them.
-    let may_defer = origin == ImageOrigin::Own
-        && source.options.config.enabled
-        && store.database.applied_index() == 0;
-    let write_pages = |files: &PartialFiles| {
-        let _guard = guard;
-        let database = &source.options.database;
-        let should_defer = may_defer
-            && files.get_total_bytes() > MAX_UNDEFERRED_BYTES
-            && database.has_room_to_defer(files, log_bytes)?;
-        let ranges = match should_defer {
-            true => database.list_required_pages(files, log_bytes),
-            false => files.list_all_pages(),
-        };
+    let origin = if source.export.is_some() {
+        ImageOrigin::Untrusted
+    } else if is_redundant && source.options.config.enabled && store.database.applied_index() == 0 {
+        ImageOrigin::OwnOnDemand
+    } else {
+        ImageOrigin::Own
+    };
+    let write_pages = |files: &PartialFiles, ranges| {
         match download.fetch_pages(files, ranges, &stop, |count| progress.add_bytes(count)) {
             Ok(true) => return Ok(()),
             Err(DownloadError::Store(error)) => return Err(error),
@@ -360,6 +367,4 @@ const NO_SPACE: &str = "the volume has no room for the mirror's copy beside the 
 const MIN_REPLACEMENT_SYNC_COUNT: u64 = 64;
 /// A replacement reads and writes about this much in the time of one sync.
 const BYTES_PER_SYNC: u64 = 64 << 10;
-/// An image of this size is read in about the time of the rest of a start.
-const MAX_UNDEFERRED_BYTES: u64 = 32 << 20;
 const PROGRESS_LOG_INTERVAL: Duration = Duration::from_secs(2);

@@ -9,10 +9,11 @@ use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, timeout_at};
 use tokio_util::sync::CancellationToken;
 use vireo_mirror_rules::RegisterOutcome;
-use vireo_protocol::mirror::{MirrorOperation, MirrorRegister, SegmentId};
+use vireo_protocol::mirror::{MirrorAddress, MirrorOperation, MirrorRegister, SegmentId};
 use vireo_storage::{CommitError, CommitLog, Urgency};
 
 use crate::backfill::compute_first_needed_epoch;
+use crate::image_mirror::{ImageMirror, ImageMirrorState, RETURN_TIMEOUT};
 use crate::link::{Link, LinkState};
 use crate::lost_copy::{CopyMonitor, Listings, may_have_lost_copy};
 use crate::pipeline::Pipeline;
@@ -32,6 +33,8 @@ pub(crate) struct Supervisor<'a> {
     pub switch_times: VecDeque<Instant>,
     /// Complete copies have replaced the segments before this epoch, even if the register still lists them.
     pub first_needed_epoch: u64,
+    /// Whether the current mirror was the image mirror of the previous segment.
+    pub is_promoted: bool,
     /// When a damaged store may be repaired.
     repair_at: Instant,
     listings: Arc<Mutex<Listings>>,
@@ -81,6 +84,7 @@ impl MirrorSource {
             next_segment: Mutex::new(SegmentId(rand::random())),
             switch_times: VecDeque::new(),
             first_needed_epoch: 0,
+            is_promoted: false,
             repair_at,
             listings: Arc::new(Mutex::new(listings.collect())),
             prepare_segment: &|| node.prepare_segment(),
@@ -119,13 +123,14 @@ impl MirrorSource {
             let close_segment = async {
                 // An unanswered proposal would keep the next process from resuming this segment.
                 let _ = tokio::join!(closed, self.call_directory(MirrorOperation::Read));
-                supervisor.append_segment(Vec::new()).await
+                supervisor.append_segment(Vec::new(), None).await
             };
             // Without this segment, the next start only has to seal the mirrors first.
             let _ = timeout_at(Instant::now() + STOP_TIMEOUT, close_segment).await;
         }
         supervisor.tasks.shutdown().await;
         self.progress.lock().links.clear();
+        self.progress.lock().image_mirror = None;
         self.progress.lock().status.is_copy_missing = false;
         self.update_status(|status| status.state = SourceState::Starting);
         let close_store = move || {
@@ -179,14 +184,18 @@ impl Supervisor<'_> {
     }
 
     /// Makes `mirrors` the current ones. With none, it records a graceful stop.
-    pub async fn append_segment(&mut self, mirrors: Vec<OpenMirror>) -> Result<(), SourceError> {
+    pub async fn append_segment(
+        &mut self,
+        mirrors: Vec<OpenMirror>,
+        image_mirror: Option<MirrorAddress>,
+    ) -> Result<(), SourceError> {
         let id = mirrors.first().map_or(SegmentId(rand::random()), |mirror| mirror.handle.id);
         self.discard_next_segment();
         let quorum = self.source.options.config.quorum.min(mirrors.len());
         let segment_mirrors: Vec<_> = mirrors.iter().map(OpenMirror::to_segment_mirror).collect();
         let segment = self.pipeline.update_rules(|rules| {
             let is_needed = quorum > 0 || !rules.is_unmirrored();
-            is_needed.then(|| rules.propose_segment(id, segment_mirrors, quorum))?
+            is_needed.then(|| rules.propose_segment(id, segment_mirrors, quorum, image_mirror))?
         });
         let Some(segment) = segment else { return Ok(()) };
         self.source.withdraw_register().await?;
@@ -216,7 +225,23 @@ impl Supervisor<'_> {
 
     fn start_segment(&mut self, register: MirrorRegister, mirrors: Vec<OpenMirror>) {
         let (source, mut links) = (self.source, Vec::new());
+        let previous_image_mirror = source.get_image_mirror();
+        self.is_promoted = previous_image_mirror.as_ref().is_some_and(|previous| {
+            mirrors.iter().any(|mirror| mirror.address == previous.address)
+        });
         let backfill_delay = self.compute_backfill_delay(&mirrors);
+        let image_mirror = register.segments.last().and_then(|last| last.image_mirror.clone());
+        let image_mirror = image_mirror.map(|address| {
+            let may_return = self.is_promoted && self.may_mirror_return(&mirrors);
+            let return_deadline = may_return.then(|| Instant::now() + RETURN_TIMEOUT);
+            let has_image = previous_image_mirror.is_some_and(|previous| {
+                previous.address == address && previous.state.lock().has_image
+            });
+            let state =
+                ImageMirrorState { has_image, return_deadline, ..ImageMirrorState::default() };
+            Arc::new(ImageMirror { address, state: Mutex::new(state) })
+        });
+        source.progress.lock().image_mirror = image_mirror.clone();
         let base_sequence = self.pipeline.update_rules(|rules| rules.confirmed_sequence());
         let previous_links = source.list_links();
         let is_copy_missing = may_have_lost_copy(&previous_links);
@@ -271,6 +296,10 @@ impl Supervisor<'_> {
         }
         let mut progress = source.progress.lock();
         (progress.status.state, progress.status.wait_reason, progress.links) = (state, None, links);
+        if let Some(mirror) = image_mirror {
+            tracing::info!("images go to {}", mirror.address);
+            self.tasks.spawn(source.clone().maintain_image_mirror(mirror, self.register.clone()));
+        }
     }
 }
 

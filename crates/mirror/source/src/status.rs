@@ -7,6 +7,8 @@ use vireo_metrics::{Registry, register_counter_fn, register_gauge_fn};
 use vireo_protocol::mirror::{MirrorAddress, MirrorKind};
 
 use crate::MirrorSource;
+use crate::client::MirrorError;
+use crate::image_mirror::ImageMirror;
 use crate::link::Link;
 use crate::lost_copy::COPY_MISSING;
 
@@ -50,6 +52,9 @@ pub struct SourceStatus {
     pub is_copy_missing: bool,
     /// The mirrors of the current segment.
     pub mirrors: Vec<MirrorHealth>,
+    /// The mirror that gets only images. It is complete once it has one.
+    #[serde(default)]
+    pub image_mirror: Option<MirrorHealth>,
     /// `mirror.count`.
     #[serde(default)]
     pub configured_count: usize,
@@ -69,6 +74,9 @@ pub struct SourceStatus {
     pub damage_count: u64,
     /// Checkpoint data sent since the process started.
     pub checkpoint_bytes: u64,
+    /// The part of that which went to an image mirror.
+    #[serde(default)]
+    pub image_mirror_bytes: u64,
 }
 
 impl SourceStatus {
@@ -143,6 +151,7 @@ pub(crate) struct Progress {
     /// Without `mirrors`, and with `Copying` for as long as `links` decide the state.
     pub status: SourceStatus,
     pub links: Vec<Arc<Link>>,
+    pub image_mirror: Option<Arc<ImageMirror>>,
     /// Whether this process has tried to register its fallback exporters.
     pub has_asked_exporters: bool,
     /// Why the last read of missing pages has failed.
@@ -159,22 +168,37 @@ impl MirrorSource {
     pub fn get_status(&self) -> SourceStatus {
         let links = self.list_links();
         let mut status = self.progress.lock().status.clone();
+        let describe_mirror =
+            |address: &MirrorAddress, is_complete, is_full, error: Option<MirrorError>| {
+                let placement = self.placement.lock();
+                let (offer, round_trip) = placement.get_measurements(address);
+                MirrorHealth {
+                    address: address.clone(),
+                    is_complete,
+                    is_on_same_machine: placement.is_on_own_machine(address) == Some(true),
+                    is_full,
+                    round_trip_ms: round_trip.as_secs_f64() * 1000.0,
+                    stored_bytes: offer.stored_bytes,
+                    available_bytes: offer.available_bytes,
+                    error: error.as_ref().map(ToString::to_string),
+                }
+            };
         let describe_link = |link: &Arc<Link>| {
-            let (offer, round_trip) = self.placement.lock().get_measurements(&link.address);
-            let is_on_same_machine =
-                self.placement.lock().is_on_own_machine(&link.address) == Some(true);
             let state = link.state.lock();
-            MirrorHealth {
-                address: link.address.clone(),
-                is_complete: state.is_complete(),
-                is_on_same_machine,
-                is_full: state.is_full(),
-                round_trip_ms: round_trip.as_secs_f64() * 1000.0,
-                stored_bytes: offer.stored_bytes,
-                available_bytes: offer.available_bytes,
-                error: state.problem.as_ref().map(ToString::to_string),
-            }
+            let (is_complete, is_full, error) =
+                (state.is_complete(), state.is_full(), state.problem.clone());
+            drop(state);
+            describe_mirror(&link.address, is_complete, is_full, error)
         };
+        status.image_mirror = self.get_image_mirror().map(|mirror| {
+            let state = mirror.state.lock().clone();
+            describe_mirror(
+                &mirror.address,
+                state.has_image,
+                false,
+                state.problem.map(|problem| problem.0),
+            )
+        });
         status.configured_count = self.options.config.count;
         status.mirrors = links.iter().map(describe_link).collect();
         let partial_files = self.options.database.get_partial_files();
@@ -195,6 +219,8 @@ impl MirrorSource {
             } else if status.mirrors.iter().any(|mirror| mirror.error.is_some()) {
                 status.state = SourceState::Degraded;
             } else if status.mirrors.iter().all(|mirror| mirror.is_complete)
+                && (status.image_mirror.iter())
+                    .all(|mirror| mirror.is_complete || mirror.error.is_some())
                 && (self.progress.lock().has_asked_exporters
                     || links.iter().all(|link| link.address.kind == MirrorKind::Relay))
             {
@@ -207,7 +233,7 @@ impl MirrorSource {
     /// Adds the `mirror_` metrics to `registry`.
     pub fn register_metrics(self: &Arc<Self>, registry: &mut Registry) {
         type Sampler = fn(SourceStatus) -> f64;
-        let gauges: [(&str, &str, Sampler); 8] = [
+        let gauges: [(&str, &str, Sampler); 9] = [
             ("protected", "Whether every mirror of this relay holds a complete copy", |status| {
                 (status.state == SourceState::Protected).into()
             }),
@@ -220,6 +246,12 @@ impl MirrorSource {
                     .into()
                 },
             ),
+            ("image_ready", "Whether an image mirror answers and holds an image", |status| {
+                status
+                    .image_mirror
+                    .is_some_and(|mirror| mirror.is_complete && mirror.error.is_none())
+                    .into()
+            }),
             ("last_resort", "Whether a mirror of this relay is on a directory node", |status| {
                 status
                     .mirrors
@@ -253,7 +285,7 @@ impl MirrorSource {
                 status.restored_bytes as f64
             }),
         ];
-        let counters: [(&str, &str, Sampler); 3] = [
+        let counters: [(&str, &str, Sampler); 4] = [
             ("switches", "Changes of this relay's mirrors", |status| status.switch_count as f64),
             ("damaged_copies", "Copies of this relay's data that failed a check", |status| {
                 status.damage_count as f64
@@ -261,6 +293,11 @@ impl MirrorSource {
             ("checkpoint_bytes", "Checkpoint data sent to mirrors", |status| {
                 status.checkpoint_bytes as f64
             }),
+            (
+                "image_mirror_bytes",
+                "The part of the checkpoint data that went to an image mirror",
+                |status| status.image_mirror_bytes as f64,
+            ),
         ];
         let registry = registry.sub_registry_with_prefix("mirror");
         let sample = |get_value: Sampler| {

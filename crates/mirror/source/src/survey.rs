@@ -10,8 +10,8 @@ use tokio::time::{Instant, sleep, timeout};
 use vireo_config::read_machine_tags;
 use vireo_protocol::RelayId;
 use vireo_protocol::mirror::{
-    MAX_MIRROR_ADDRESS_BYTES, MirrorAddress, MirrorKind, MirrorOffer, MirrorRequest,
-    MirrorResponse, SegmentHandle, SegmentId, SegmentMirror,
+    IMAGE_MIRROR_BOOT_ID, MAX_MIRROR_ADDRESS_BYTES, MirrorAddress, MirrorKind, MirrorOffer,
+    MirrorRequest, MirrorResponse, SegmentHandle, SegmentId, SegmentMirror,
 };
 use vireo_transport::LINK_MONITOR;
 
@@ -77,6 +77,7 @@ impl MirrorSource {
             |kind, key, address: &String| MirrorAddress { kind, key, address: address.clone() };
         let federation = directory.get_federation();
         let mut fixed: Vec<_> = self.list_links().iter().map(|link| link.address.clone()).collect();
+        fixed.extend(self.get_image_mirror().map(|mirror| mirror.address.clone()));
         fixed.retain(|mirror| !descriptors.is_removed(mirror.key));
         for mirror in &config.standalone {
             fixed.push(create_address(MirrorKind::Standalone, mirror.id, &mirror.address));
@@ -174,10 +175,11 @@ impl MirrorSource {
         let sent_at = Instant::now();
         match connection.call(MirrorRequest::GetOffer).await? {
             MirrorResponse::Offer(offer)
-                if offer
-                    .failure_domain
-                    .as_ref()
-                    .is_none_or(|label| label.len() <= MAX_LABEL_BYTES) =>
+                if offer.boot_id != IMAGE_MIRROR_BOOT_ID
+                    && offer
+                        .failure_domain
+                        .as_ref()
+                        .is_none_or(|label| label.len() <= MAX_LABEL_BYTES) =>
             {
                 self.placement.lock().record_offer(address, offer.clone(), sent_at.elapsed());
                 Ok(offer)
@@ -186,7 +188,7 @@ impl MirrorSource {
         }
     }
 
-    async fn open_mirror(
+    pub(crate) async fn open_mirror(
         &self,
         address: &MirrorAddress,
         id: SegmentId,

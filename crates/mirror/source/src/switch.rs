@@ -18,13 +18,13 @@ use crate::serve::{Supervisor, WriterEnd};
 use crate::survey::OpenMirror;
 
 /// The mirrors that have opened the next segment.
-struct Switch {
-    mirrors: Vec<OpenMirror>,
-    reason: SwitchReason,
+pub(crate) struct Switch {
+    pub mirrors: Vec<OpenMirror>,
+    pub reason: SwitchReason,
 }
 
 #[derive(Debug, PartialEq, thiserror::Error)]
-enum SwitchReason {
+pub(crate) enum SwitchReason {
     #[error("commits wait for a failed mirror")]
     Failed,
     #[error("a mirror is slow, and another is at least three times as fast")]
@@ -37,6 +37,11 @@ enum SwitchReason {
     ExpiredLog,
     #[error("a mirror is draining, or is on this machine")]
     Surplus,
+    #[error("commits wait for a copy of which the image mirror has most")]
+    CopyLost,
+    /// The other mirror stays.
+    #[error("the image mirror changes")]
+    ImageMirror(Option<MirrorAddress>),
     #[error("{0}")]
     Outranked(&'static str),
 }
@@ -64,10 +69,21 @@ impl Supervisor<'_> {
                 return Err(WriterEnd::Restart);
             }
             self.penalize_failed_mirrors(reason == SwitchReason::Slow);
+            let image_mirror = match &reason {
+                SwitchReason::ImageMirror(image_mirror) => image_mirror.clone(),
+                _ => self.source.carry_image_mirror(&self.register.lock(), &mirrors),
+            };
+            if matches!(reason, SwitchReason::ImageMirror(_))
+                && self.source.get_image_mirror().is_none()
+            {
+                // The first image mirror replaces no mirror.
+                self.append_segment(mirrors, image_mirror).await?;
+                continue;
+            }
             let store_bytes = self.source.placement.lock().store_bytes;
             tracing::info!(store_bytes, "switching mirrors: {reason}");
             let needs_backfill = !self.pipeline.has_retained_entries();
-            self.append_segment(mirrors).await?;
+            self.append_segment(mirrors, image_mirror).await?;
             self.source.update_status(|status| status.switch_count += 1);
             if needs_backfill {
                 self.switch_times.push_front(Instant::now());
@@ -96,8 +112,7 @@ impl Supervisor<'_> {
                 continue;
             }
             let working_mirrors = self.list_working_mirrors();
-            self.source.update_candidates();
-            let candidates = self.source.placement.lock().list_replacements(&working_mirrors);
+            let candidates = self.list_replacements(&working_mirrors);
             if let Some(mirrors) = self.open_segment(candidates, REPLACEMENT_DELAY).await? {
                 let mut switch_at = suspected_at + silence_limit - SUSPICION_TIMEOUT;
                 if LINK_MONITOR.is_congested() {
@@ -174,6 +189,8 @@ impl Supervisor<'_> {
             result = find_mirrors => result,
             result = replace_slow_mirrors => result,
             result = self.open_returned_mirror(&catch_up_lock) => result,
+            result = self.promote_image_mirror() => result,
+            result = self.change_image_mirror(&catch_up_lock) => result,
             result = watch_register => result,
         }
     }
@@ -219,12 +236,19 @@ impl Supervisor<'_> {
             SwitchReason::Outranked(placement.explain_selection(&working_mirrors, &candidates))
         };
         let is_needed = !matches!(reason, SwitchReason::Outranked(_));
-        let can_wait = LINK_MONITOR.is_congested() && self.source.has_room();
+        // No other mirror would be complete as soon as a former image mirror.
+        let is_completing = |link: &Arc<Link>| {
+            let state = link.state.lock();
+            self.is_promoted && !state.is_complete() && !state.is_upload_blocked
+        };
+        let can_wait = (LINK_MONITOR.is_congested()
+            || self.source.list_links().iter().any(is_completing))
+            && self.source.has_room();
         if !is_needed && (can_wait || !candidates.iter().any(is_new)) {
             self.source.update_status(|status| status.wait_reason = None);
             return Ok(None);
         } else if candidates.len() < config.quorum {
-            candidates = self.source.placement.lock().list_replacements(&working_mirrors);
+            candidates = self.list_replacements(&working_mirrors);
         }
         let mirrors = self.open_segment(candidates, IMPROVEMENT_DELAY).await?;
         if let Some(mut mirrors) = mirrors {
@@ -259,8 +283,7 @@ impl Supervisor<'_> {
             |address: &MirrorAddress| slow_links.iter().all(|link| link.address != *address);
         let mut retained = self.list_working_mirrors();
         retained.retain(is_fast);
-        self.source.update_candidates();
-        let mut candidates = self.source.placement.lock().list_replacements(&retained);
+        let mut candidates = self.list_replacements(&retained);
         candidates.retain(is_fast);
         if let Some(mirrors) = self.open_segment(candidates, REPLACEMENT_DELAY).await? {
             let new_mirrors: Vec<_> =
@@ -310,7 +333,7 @@ impl Supervisor<'_> {
 
     /// Returns `None` if too few `candidates` answer. It also waits for the directory, because a
     /// proposal suspends the current mirrors until it is answered.
-    async fn open_segment(
+    pub async fn open_segment(
         &self,
         candidates: Vec<MirrorAddress>,
         delay: Duration,
@@ -374,7 +397,7 @@ const CONGESTED_REDIAL_TIME: Duration = Duration::from_secs(4);
 /// The pause between a switch and one that is not forced.
 const IMPROVEMENT_BACKOFF: Backoff = Backoff::new(Duration::from_secs(1), Duration::from_mins(10));
 const IMPROVEMENT_WINDOW: Duration = Duration::from_hours(2);
-const IMPROVEMENT_INTERVAL: Duration = Duration::from_millis(500);
+pub(crate) const IMPROVEMENT_INTERVAL: Duration = Duration::from_millis(500);
 /// Between these limits, a former mirror is polled the more rarely the longer it has been away.
 const MIN_RETURN_INTERVAL: Duration = Duration::from_millis(200);
 const MAX_RETURN_INTERVAL: Duration = Duration::from_secs(10);
@@ -382,8 +405,8 @@ const REGISTER_INTERVAL: Duration = Duration::from_mins(1);
 const EXPECTED_SWITCH_COUNT: usize = 4;
 const MAX_COUNTED_SWITCH_COUNT: usize = 16;
 /// The silence after which the next candidate is asked, while commits wait and otherwise.
-const REPLACEMENT_DELAY: Duration = Duration::from_millis(200);
-const IMPROVEMENT_DELAY: Duration = Duration::from_secs(5);
+pub(crate) const REPLACEMENT_DELAY: Duration = Duration::from_millis(200);
+pub(crate) const IMPROVEMENT_DELAY: Duration = Duration::from_secs(5);
 const COMPARISON_BACKOFF: Backoff = Backoff::new(Duration::from_secs(1), Duration::from_secs(30));
 const MIN_SLOW_DURATION: Duration = Duration::from_secs(3);
 const COPY_BYTES_PER_SECOND: u64 = 200_000_000;

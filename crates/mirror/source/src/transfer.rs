@@ -8,8 +8,8 @@ use vireo_mirror_rules::{
     Refresh, SegmentCopy,
 };
 use vireo_protocol::mirror::{
-    Block, FRAME_BLOCK_BYTES, LogPosition, MirrorRegister, MirrorRequest, MirrorResponse,
-    ReadRange, SegmentHandle, SegmentId, SegmentSummary,
+    Block, FRAME_BLOCK_BYTES, LogPosition, MirrorAddress, MirrorRefusal, MirrorRegister,
+    MirrorRequest, MirrorResponse, ReadRange, SegmentHandle, SegmentId, SegmentSummary,
 };
 use vireo_storage::{Database, FORMAT_VERSION};
 
@@ -127,12 +127,16 @@ impl MirrorSource {
             .blocking_send(request)
             .map_err(|_| MirrorError::Silent))));
         let (window, mut unanswered) = mpsc::channel(UPLOAD_WINDOW_FRAME_COUNT);
-        let Connection { requests: writer, responses, .. } = connection;
+        let Connection { requests: writer, responses, is_image_mirror, .. } = connection;
         let send = async move {
             while let Some(request) = requests.recv().await {
                 if let MirrorRequest::WritePart { blocks, .. } = &request {
                     let byte_count: usize = blocks.iter().map(|block| block.ciphertext.len()).sum();
-                    self.update_status(|status| status.checkpoint_bytes += byte_count as u64);
+                    self.update_status(|status| {
+                        status.checkpoint_bytes += byte_count as u64;
+                        status.image_mirror_bytes +=
+                            if *is_image_mirror { byte_count as u64 } else { 0 };
+                    });
                     self.pace_bulk_transfer(byte_count).await;
                 }
                 if window.send(()).await.is_err() {
@@ -149,6 +153,49 @@ impl MirrorSource {
             Ok(())
         };
         Ok(tokio::try_join!(encode, send, receive)?.0)
+    }
+
+    /// Reads what a restore would read from `mirror`, whose own checksums cannot expose it.
+    pub(crate) async fn read_back(
+        &self,
+        connection: &mut Connection,
+        mirror: &MirrorAddress,
+        reads: Vec<PlannedRead>,
+    ) -> Result<(), MirrorError> {
+        for read in reads {
+            let read_all = async {
+                let mut reader = self.start_read(connection, read).await?;
+                while reader.receive_records().await?.is_some() {}
+                Ok(())
+            };
+            if let Err(error) = read_all.await {
+                return Err(self.report_damage(mirror, read.segment, error).await);
+            }
+        }
+        Ok(())
+    }
+
+    /// If the `error` of a read of listed data shows damage, logs that, and tells `mirror` to mark
+    /// `segment`. Returns the error, for which [`MirrorError::is_damage`] then holds.
+    pub(crate) async fn report_damage(
+        &self,
+        mirror: &MirrorAddress,
+        segment: SegmentId,
+        error: MirrorError,
+    ) -> MirrorError {
+        let error = match error {
+            MirrorError::Refused(MirrorRefusal::NotFound) => IntegrityError::Missing(0).into(),
+            error => error,
+        };
+        if error.is_damage() {
+            tracing::error!("{mirror} has failed a check: {error}");
+            self.update_status(|status| status.damage_count += 1);
+            if let Ok(mut connection) = self.connect(mirror).await {
+                // Without the mark, the next check finds the damage again.
+                let _ = connection.call(MirrorRequest::ReportDamage(segment)).await;
+            }
+        }
+        error
     }
 
     pub(crate) async fn start_read<'a>(

@@ -62,8 +62,7 @@ async fn is_dependent(
 ) -> Result<bool> {
     let register = client.read_mirror_register(relay, Consistency::Linearizable).await?;
     let segments = register.map(|(_, register)| register.segments).unwrap_or_default();
-    let lists_mirror =
-        |segment: &Segment| segment.mirrors.iter().any(|listed| is_mirror(&listed.address));
+    let lists_mirror = |segment: &Segment| segment.iterate_addresses().any(&is_mirror);
     if segments.is_empty() {
         return Ok(false);
     }

@@ -50,9 +50,12 @@ pub(super) fn describe_mirrors(status: &SourceStatus) -> String {
         SourceState::Degraded => format!("degraded: {mirrors}"),
         SourceState::Stalled => format!("commits wait for {mirrors}"),
     };
-    status
-        .wait_reason
-        .iter()
+    let image_mirror = status
+        .image_mirror
+        .as_ref()
+        .map(|mirror| format!("images go to {}", describe_mirror(mirror)));
+    (image_mirror.iter())
+        .chain(&status.wait_reason)
         .chain(&status.describe_restore())
         .fold(summary, |summary, reason| format!("{summary}; {reason}"))
 }
@@ -92,6 +95,15 @@ pub(super) fn check_mirrors(status: Option<&SourceStatus>, config: &MirrorConfig
             "The mirror is nearly full, and without room new messages wait. Ask its operator to \
              raise mirror_host.max_disk_mib, or set up another with `vireo mirror init`.",
         ),
+        SourceState::Protected
+            if status.image_mirror.iter().any(|mirror| mirror.error.is_some()) =>
+        {
+            (
+                Severity::Warning,
+                "Without its image mirror, the relay needs longer to recover from a lost disk. It chooses \
+             another after a minute.",
+            )
+        }
         SourceState::Restoring | SourceState::PartlyRestored | SourceState::Copying => {
             (Severity::Warning, "Wait for the transfer.")
         }

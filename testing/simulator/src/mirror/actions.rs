@@ -453,7 +453,7 @@ impl World {
         let is_unsuspended = self.lacks(Condition::SuspendDuringProposal);
         let writer = self.get_writer(machine)?;
         let previous_source = is_unsuspended.then(|| writer.source.clone());
-        let segment = writer.source.propose_segment(id, mirrors, quorum)?;
+        let segment = writer.source.propose_segment(id, mirrors, quorum, None)?;
         (writer.proposal, writer.unsuspended_source) = (Some(id), previous_source);
         self.bounds.segment_count = self.bounds.segment_count.saturating_sub(1);
         for mirror in &segment.mirrors {

@@ -287,6 +287,7 @@ impl World {
         };
         let id = SegmentId(self.random.random());
         let segment = Segment {
+            image_mirror: None,
             id,
             epoch: epoch + 1,
             writer_id: 1,

@@ -9,9 +9,10 @@ use vireo_state::Keyspace;
 use super::manifest::Manifest;
 use super::purge::Purge;
 use crate::engine::{
-    Engine, ImageFile, PageRange, PartialFiles, TableList, View, convert_to_batches, needs_merges,
+    Engine, ImageFile, PageRange, PartialFiles, RequiredPages, TableList, View, convert_to_batches,
+    needs_merges,
 };
-use crate::{Database, StoreError, compute_reserved_bytes, remove_tree};
+use crate::{Database, Statistics, StoreError, compute_reserved_bytes, remove_tree};
 
 /// The description of the files of one checkpoint.
 #[derive(Clone, Serialize, Deserialize)]
@@ -32,6 +33,8 @@ pub struct OpenImage {
     pub metadata: Bytes,
     /// No file has rows of a later commit. It exceeds `image.index` after an interrupted checkpoint.
     pub max_written_index: u64,
+    /// The size of the commits up to the checkpoint that were applied since the database was opened.
+    pub flushed_bytes: u64,
     engine: Arc<Engine>,
     _views: Vec<View>,
 }
@@ -41,6 +44,9 @@ pub struct OpenImage {
 pub enum ImageOrigin {
     /// This node. The files become the store's.
     Own,
+    /// Like `Own`, but pages stay missing if the disk has room for that. The caller writes those of
+    /// [`Database::get_partial_files`] later, and reads wait for them meanwhile.
+    OwnOnDemand,
     /// A node that may be malicious. The files are converted to rows.
     Untrusted,
 }
@@ -66,6 +72,8 @@ impl Database {
         self.shared.check_failure()?;
         let Manifest { checkpoint, max_written_index, purge, .. } =
             self.shared.progress.lock().manifest.clone();
+        let Statistics { commit_bytes, unflushed_bytes, .. } =
+            self.shared.progress.lock().statistics;
         let engine = self.shared.get_engine();
         let (mut lists, mut files, mut views) = (Vec::new(), Vec::new(), Vec::new());
         for keyspace in Keyspace::ALL {
@@ -80,21 +88,19 @@ impl Database {
             image,
             metadata: checkpoint.metadata,
             max_written_index,
+            flushed_bytes: commit_bytes - unflushed_bytes,
             engine,
             _views: views,
         })
     }
 
-    /// Like [`Self::install_batches`], if `batches` are the commits that follow `image`.
-    ///
-    /// `write_pages` must write at least [`Self::list_required_pages`], and all pages of an
-    /// untrusted image. If it leaves some missing, the caller writes those of
-    /// [`Self::get_partial_files`] later, and reads wait for them meanwhile.
+    /// Like [`Self::install_batches`], if `batches` are the commits that follow `image`. It calls
+    /// `write_pages` with the pages that it needs, of which some may be written already.
     pub fn install_image(
         &self,
         image: &Image,
         origin: ImageOrigin,
-        write_pages: impl FnOnce(&PartialFiles) -> Result<(), StoreError>,
+        mut write_pages: impl FnMut(&PartialFiles, Vec<PageRange>) -> Result<(), StoreError>,
         index: u64,
         batches: impl Iterator<Item = Result<Bytes, StoreError>>,
     ) -> Result<(), StoreError> {
@@ -104,35 +110,60 @@ impl Database {
             if origin == ImageOrigin::Untrusted {
                 let (engine, image_path) = (Engine::open(path, budget)?, path.join("image"));
                 let files = PartialFiles::create(&image_path, &image.lists, &image.files)?;
-                write_pages(&files)?;
+                write_pages(&files, files.list_all_pages())?;
                 engine.load_batches(index, budget, convert_to_batches(&files).chain(batches))?;
                 return remove_tree(&image_path).map(|()| engine);
             }
             let files = Arc::new(PartialFiles::create(path, &image.lists, &image.files)?);
-            write_pages(&files)?;
+            let mut written_pages = None;
+            let mut write_required_pages = |log_bytes| {
+                let pages = self.select_required_pages(&files, origin, log_bytes)?;
+                if written_pages < Some(pages) {
+                    written_pages = Some(pages);
+                    write_pages(&files, files.list_required_pages(pages))?;
+                }
+                Ok::<_, StoreError>(())
+            };
+            write_required_pages(0)?;
+            let engine = Engine::open_partial(path, budget, Some(files.clone()))?;
+            let mut log_bytes = 0;
+            let batches = batches.map(|batch| {
+                let previous_bytes = log_bytes;
+                log_bytes += batch.as_ref().map_or(0, Bytes::len) as u64;
+                if previous_bytes / CHECK_INTERVAL_BYTES < log_bytes / CHECK_INTERVAL_BYTES {
+                    write_required_pages(log_bytes)?;
+                }
+                batch
+            });
+            engine.load_batches(index, budget, batches)?;
             if files.get_missing_bytes() == 0 {
                 files.finish()?;
             }
-            let engine = Engine::open_partial(path, budget, Some(files))?;
-            engine.load_batches(index, budget, batches).map(|()| engine)
+            Ok(engine)
         })
     }
 
-    /// Returns whether [`Self::install_image`] may leave pages of `files` missing, if it has `log_bytes`
-    /// of batches. No sweep runs until those pages have arrived, so all of it must fit without one.
-    pub fn has_room_to_defer(
+    /// Returns the pages of `files` without which an installation cannot continue after `log_bytes` of
+    /// batches. No sweep runs while a page is missing, so the rest must fit without one.
+    pub(crate) fn select_required_pages(
         &self,
         files: &PartialFiles,
+        origin: ImageOrigin,
         log_bytes: u64,
-    ) -> Result<bool, StoreError> {
+    ) -> Result<RequiredPages, StoreError> {
         let store_bytes = files.get_total_bytes().saturating_add(log_bytes);
-        let needed_bytes = store_bytes.saturating_add(compute_reserved_bytes(store_bytes));
-        Ok(needed_bytes <= self.shared.get_available_bytes()?)
-    }
-
-    /// Returns the pages of `files` that [`Self::install_image`] reads, if it has `log_bytes` of batches.
-    pub fn list_required_pages(&self, files: &PartialFiles, log_bytes: u64) -> Vec<PageRange> {
-        files.list_required_pages(needs_merges(self.shared.budget, log_bytes))
+        let needed_bytes = files.get_missing_bytes() + compute_reserved_bytes(store_bytes);
+        Ok(
+            if origin != ImageOrigin::OwnOnDemand
+                || needed_bytes > self.shared.get_available_bytes()?
+            {
+                RequiredPages::All
+            } else if needs_merges(self.shared.budget, log_bytes) {
+                RequiredPages::FirstLevels
+            } else {
+                RequiredPages::Metadata
+            },
+        )
     }
 
     /// Returns the files of a restore that has not finished.
@@ -140,3 +171,6 @@ impl Database {
         self.shared.get_engine().partial_files.clone().filter(|files| !files.is_finished())
     }
 }
+
+/// Far below the reserve of free space, and below the smallest run of a bulk load.
+const CHECK_INTERVAL_BYTES: u64 = 256 << 10;

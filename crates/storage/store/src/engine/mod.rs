@@ -25,7 +25,9 @@ pub(crate) use bounds::TableBounds;
 pub(crate) use bulk_load::needs_merges;
 use image::PartialTree;
 pub use image::{ImageFile, PAGE_BYTES, PageRange, PartialFiles};
-pub(crate) use image::{TableList, check_completion, convert_to_batches, without_waiting};
+pub(crate) use image::{
+    RequiredPages, TableList, check_completion, convert_to_batches, without_waiting,
+};
 use lsm_tree::{Cache, Config, DescriptorTable};
 use rustix::process::{Resource, getrlimit};
 pub(crate) use scan::RowScan;

@@ -19,7 +19,8 @@ use crate::support::{CONFIG, Rows, create_store, read_all_rows, read_files};
 #[test]
 fn store_with_missing_pages_reads_writes_and_compacts_like_a_complete_one() {
     let (copy, mut rows, mut random) = create_copy(1);
-    let (directory, store) = copy.install_required_pages(u64::MAX);
+    let (directory, store) = copy.install_required_pages(MERGED_LOG_BYTES);
+    rows.insert((Keyspace::Records, "padding".into()), PADDING[..].into());
     let files = store.database().get_partial_files().unwrap();
     let (missing_bytes, is_done) = (files.get_missing_bytes(), AtomicBool::new(false));
     assert!(missing_bytes > files.get_total_bytes() / 4, "{missing_bytes}");
@@ -134,7 +135,7 @@ fn untrusted_image_gives_the_same_rows_and_no_change_of_it_causes_a_panic() {
     let install = |copy: &ImageCopy| {
         let directory = TempDir::new().unwrap();
         let database = Database::open(directory.path(), &CONFIG).unwrap();
-        let write_pages = |files: &_| copy.write_pages(files, PartialFiles::list_all_pages(files));
+        let write_pages = |files: &_, ranges| copy.write_pages(files, ranges);
         let (index, batches) = (copy.image.index + 1, [Ok(batch.clone().into())].into_iter());
         database.install_image(&copy.image, ImageOrigin::Untrusted, write_pages, index, batches)?;
         Ok(read_all_rows(&database).unwrap())
@@ -179,14 +180,16 @@ struct ImageCopy {
 }
 
 impl ImageCopy {
-    fn install_required_pages(&self, log_bytes: u64) -> (TempDir, Store) {
+    /// Installs the image, and `log_bytes` of batches that write the row `padding`.
+    fn install_required_pages(&self, log_bytes: usize) -> (TempDir, Store) {
         let directory = TempDir::new().unwrap();
         let database = Database::open(directory.path(), &CONFIG).unwrap();
-        let write_pages = |files: &PartialFiles| {
-            self.write_pages(files, database.list_required_pages(files, log_bytes))
-        };
-        let (image, batches) = (&self.image, std::iter::empty());
-        database.install_image(image, ImageOrigin::Own, write_pages, image.index, batches).unwrap();
+        let write_pages = |files: &_, ranges| self.write_pages(files, ranges);
+        let mut batch = Vec::new();
+        append_put(&mut batch, Keyspace::Records, b"padding", &PADDING);
+        let batches = std::iter::repeat_n(Ok(Bytes::from(batch)), log_bytes / PADDING.len());
+        let (image, origin) = (&self.image, ImageOrigin::OwnOnDemand);
+        database.install_image(image, origin, write_pages, image.index, batches).unwrap();
         let log = CommitLog::open(&database).unwrap();
         (directory, Store::from_log(database, log).unwrap())
     }
@@ -242,3 +245,7 @@ fn create_key(random: &mut StdRng) -> (Keyspace, Bytes) {
     let keyspace = Keyspace::ALL[random.random_range(0..Keyspace::ALL.len())];
     (keyspace, format!("key-{}", random.random_range(0..10_000)).into())
 }
+
+/// More than level 0 holds without a merge, so that its merges get their pages before the store opens.
+const MERGED_LOG_BYTES: usize = 12_000_000;
+static PADDING: [u8; 1000] = [0; 1000];

@@ -13,9 +13,8 @@ use std::time::Duration;
 
 use lsm_tree::{AbstractTree, Table};
 pub(super) use partial_files::PartialTree;
-pub(crate) use partial_files::check_completion;
-pub(crate) use partial_files::without_waiting;
 pub use partial_files::{PageRange, PartialFiles};
+pub(crate) use partial_files::{RequiredPages, check_completion, without_waiting};
 use serde::{Deserialize, Serialize};
 pub(crate) use untrusted::convert_to_batches;
 use vireo_state::Keyspace;
@@ -212,17 +211,21 @@ mod tests {
             byte_count,
             table: None,
         });
-        let write_pages = |files: &PartialFiles| {
-            assert!(database.has_room_to_defer(files, 0)?);
-            assert!(!database.has_room_to_defer(files, 3 * quarter_bytes)?);
-            Ok(())
-        };
-        database.install_image(&image, ImageOrigin::Own, write_pages, 0, [].into_iter()).unwrap();
+        let origin = ImageOrigin::OwnOnDemand;
+        database.install_image(&image, origin, |_, _| Ok(()), 0, [].into_iter()).unwrap();
         let statistics = database.collect_statistics();
         assert!(statistics.missing_bytes >= byte_count, "{statistics:?}");
         assert!(
             (quarter_bytes..3 * quarter_bytes).contains(&statistics.available_bytes),
             "{statistics:?}"
         );
+        let files = database.get_partial_files().unwrap();
+        let other_directory = tempfile::tempdir().unwrap();
+        let database = Database::open(other_directory.path(), &StoreConfig::default()).unwrap();
+        // The reserve is a tenth of the store.
+        for (log_bytes, defers_pages) in [(0, true), (30 * quarter_bytes, false)] {
+            let pages = database.select_required_pages(&files, origin, log_bytes).unwrap();
+            assert_eq!(pages != RequiredPages::All, defers_pages, "{log_bytes}");
+        }
     }
 }

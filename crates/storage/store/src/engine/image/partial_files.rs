@@ -38,6 +38,16 @@ pub struct PageRange {
     pub pages: Range<u64>,
 }
 
+/// The pages for which the installation of an image waits. Each variant includes the earlier ones.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum RequiredPages {
+    /// The engine cannot open without them.
+    Metadata,
+    /// It cannot merge level 0 without them.
+    FirstLevels,
+    All,
+}
+
 /// The destination of a restore. Any thread may write any page, also repeatedly.
 pub struct PartialFiles {
     pub(super) directory: PathBuf,
@@ -168,9 +178,12 @@ impl PartialFiles {
         self.is_finished.load(Ordering::Acquire)
     }
 
-    /// Returns the pages without which the engine cannot open, and if `merges_first_level`, cannot merge
-    /// its level 0.
-    pub(crate) fn list_required_pages(&self, merges_first_level: bool) -> Vec<PageRange> {
+    /// Returns the ranges of `required`.
+    pub(crate) fn list_required_pages(&self, required: RequiredPages) -> Vec<PageRange> {
+        if required == RequiredPages::All {
+            return self.list_all_pages();
+        }
+        let merges_first_level = required == RequiredPages::FirstLevels;
         let list_ranges = |(file_index, PartialFile { description, .. }): (usize, &PartialFile)| {
             let end = description.byte_count;
             let byte_ranges = match &description.table {

@@ -1,0 +1,119 @@
+//! A second mirror holds a recent image of a large store, and takes the commits when the first fails.
+
+use std::fs;
+
+use toml::toml;
+use vireo_faults::Fault;
+use vireo_mirror_source::{MirrorHealth, SourceState, SourceStatus};
+
+use super::{MessageLog, list_block_files, wait_for_status};
+use crate::support::TestFederation;
+
+#[tokio::test]
+async fn saves_wait_only_for_the_newest_files_after_a_lost_mirror_disk_and_survive_the_next_loss() {
+    let (federation, mut messages) = create_large_store(3).await;
+    let (mirror_index, image_index, previous) = find_mirrors(&federation).await;
+    federation.restart_relay(Fault::DiskErase, mirror_index).await;
+    messages.save_messages(3, 500).await;
+
+    let (next_mirror_index, next_image_index, status) = find_mirrors(&federation).await;
+    assert_eq!((next_mirror_index, next_image_index), (image_index, mirror_index));
+    let sent_bytes = sum_first_mirror_bytes(&status) - sum_first_mirror_bytes(&previous);
+    assert!(sent_bytes < STORE_BYTES / 2, "{sent_bytes}");
+    messages.assert_survives_erasure(&federation).await;
+}
+
+#[tokio::test]
+async fn mirror_that_returns_with_its_disk_takes_the_commits_again_without_a_copy() {
+    let (federation, mut messages) = create_large_store(3).await;
+    let (mirror_index, image_index, previous) = find_mirrors(&federation).await;
+    let fault = federation.inject_relay_fault(Fault::ProcessKill, mirror_index).await;
+    messages.save_messages(3, 500).await;
+    let node = federation.get_node(0);
+    wait_for_status(node, |status| {
+        status.switch_count > previous.switch_count && status.mirrors[0].is_complete
+    })
+    .await;
+    messages.save_messages(3, 500).await;
+
+    federation.remove_fault(fault).await.unwrap();
+    wait_for_status(node, |status| status.mirrors[0].address == previous.mirrors[0].address).await;
+    let (_, next_image_index, status) = find_mirrors(&federation).await;
+    assert_eq!(next_image_index, image_index);
+    let sent_bytes = status.checkpoint_bytes - previous.checkpoint_bytes;
+    assert!(sent_bytes < STORE_BYTES / 2, "{sent_bytes}");
+    messages.assert_survives_erasure(&federation).await;
+}
+
+#[tokio::test]
+async fn start_and_restore_need_no_image_mirror() {
+    let (federation, mut messages) = create_large_store(3).await;
+    let (_, image_index, _) = find_mirrors(&federation).await;
+    let _fault = federation.inject_relay_fault(Fault::ProcessKill, image_index).await;
+    federation.restart_relay(Fault::ProcessKill, 0).await;
+    messages.assert_complete().await;
+    messages.assert_survives_erasure(&federation).await;
+}
+
+#[tokio::test]
+async fn image_mirror_with_a_damaged_directory_page_is_reported_and_replaced() {
+    let (federation, mut messages) = create_large_store(4).await;
+    let (_, image_index, _) = find_mirrors(&federation).await;
+    // The next process reads the directories again.
+    let fault = federation.inject_relay_fault(Fault::ProcessKill, 0).await;
+    for path in list_block_files(federation.get_node(image_index)) {
+        let mut content = fs::read(&path).unwrap();
+        if content.len() > 1 << 20 {
+            content[1000] ^= 1;
+            fs::write(path, content).unwrap();
+        }
+    }
+    federation.remove_fault(fault).await.unwrap();
+    let damaged_key = federation.get_relay(image_index).id;
+    wait_for_status(federation.get_node(0), |status| {
+        let has_other =
+            |mirror: &MirrorHealth| mirror.is_complete && mirror.address.key != damaged_key;
+        status.damage_count > 0 && status.image_mirror.as_ref().is_some_and(has_other)
+    })
+    .await;
+    messages.assert_survives_erasure(&federation).await;
+}
+
+/// Starts `relay_count` relays, of which the first holds `STORE_BYTES` of messages and counts as large.
+pub(super) async fn create_large_store(relay_count: usize) -> (TestFederation, MessageLog) {
+    let federation = TestFederation::start_with(relay_count, |spec| {
+        spec.cluster.relays[0].config_overrides = toml! {
+            storage.memory_mib = 8
+            mirror.large_store_mib = 34
+        };
+        spec.cluster.directory_config_overrides = toml! { mirror_host.max_relay_count = 0 };
+    })
+    .await;
+    let mut messages = MessageLog::create(&federation).await;
+    for _ in 0..10 {
+        messages.save_messages(20, STORE_BYTES as usize / 200).await;
+    }
+    (federation, messages)
+}
+
+/// Waits until both mirrors of relay 0 are complete. Returns the index of the one that takes the commits,
+/// that of the image mirror, and the status.
+pub(super) async fn find_mirrors(federation: &TestFederation) -> (usize, usize, SourceStatus) {
+    let status = wait_for_status(federation.get_node(0), |status| {
+        let is_ready = |mirror: &MirrorHealth| mirror.is_complete && mirror.error.is_none();
+        status.state == SourceState::Protected && status.image_mirror.as_ref().is_some_and(is_ready)
+    })
+    .await;
+    let find_relay = |mirror: &MirrorHealth| {
+        let mut relays = federation.cluster().relays().iter();
+        relays.position(|relay| relay.id == mirror.address.key).unwrap()
+    };
+    (find_relay(&status.mirrors[0]), find_relay(status.image_mirror.as_ref().unwrap()), status)
+}
+
+/// Returns the size of the checkpoints that have not gone to an image mirror.
+fn sum_first_mirror_bytes(status: &SourceStatus) -> u64 {
+    status.checkpoint_bytes - status.image_mirror_bytes
+}
+
+pub(super) const STORE_BYTES: u64 = 40_000_000;
