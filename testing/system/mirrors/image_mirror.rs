@@ -56,8 +56,8 @@ async fn start_and_restore_need_no_image_mirror() {
 }
 
 #[tokio::test]
-async fn image_mirror_with_a_damaged_directory_page_is_reported_and_replaced() {
-    let (federation, mut messages) = create_large_store(4).await;
+async fn damaged_image_is_reported_and_sent_again() {
+    let (federation, mut messages) = create_large_store(3).await;
     let (_, image_index, _) = find_mirrors(&federation).await;
     // The next process reads the directories again.
     let fault = federation.inject_relay_fault(Fault::ProcessKill, 0).await;
@@ -69,13 +69,11 @@ async fn image_mirror_with_a_damaged_directory_page_is_reported_and_replaced() {
         }
     }
     federation.remove_fault(fault).await.unwrap();
-    let damaged_key = federation.get_relay(image_index).id;
     wait_for_status(federation.get_node(0), |status| {
-        let has_other =
-            |mirror: &MirrorHealth| mirror.is_complete && mirror.address.key != damaged_key;
-        status.damage_count > 0 && status.image_mirror.as_ref().is_some_and(has_other)
+        status.damage_count > 0 && status.image_mirror_bytes > STORE_BYTES / 2
     })
     .await;
+    find_mirrors(&federation).await;
     messages.assert_survives_erasure(&federation).await;
 }
 

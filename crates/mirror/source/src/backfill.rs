@@ -95,6 +95,21 @@ impl MirrorSource {
         }
     }
 
+    /// Reports that `mirror` lists `count` damaged segments, if that is above `previous_count`.
+    pub(crate) fn report_damaged_copies(
+        &self,
+        mirror: &MirrorAddress,
+        count: usize,
+        previous_count: &mut usize,
+    ) {
+        if count > std::mem::replace(previous_count, count) {
+            tracing::error!(
+                "{mirror} has changed or lost some of this relay's data, which is sent again"
+            );
+            self.update_status(|status| status.damage_count += 1);
+        }
+    }
+
     /// Drops the segments that no mirror of the current one needs, and then the former mirrors.
     pub(crate) async fn drop_old_segments(
         self: Arc<Self>,
@@ -377,13 +392,11 @@ impl Backfill<'_> {
     /// Returns whether the current segment is among the damaged ones.
     fn remove_damaged_copies(&mut self, copies: &mut Vec<SegmentCopy>) -> bool {
         let damaged: Vec<_> = copies.extract_if(.., |copy| copy.is_damaged).collect();
-        if damaged.len() > std::mem::replace(&mut self.damaged_count, damaged.len()) {
-            tracing::error!(
-                "{} has changed or lost some of this relay's data, which is sent again",
-                self.link.address
-            );
-            self.source.update_status(|status| status.damage_count += 1);
-        }
+        self.source.report_damaged_copies(
+            &self.link.address,
+            damaged.len(),
+            &mut self.damaged_count,
+        );
         damaged
             .iter()
             .for_each(|copy| self.source.suspect_segments.lock().record_damage(copy.epoch));

@@ -68,6 +68,7 @@ struct Maintenance<'a> {
     /// Has the boot id of a start of the mirror during which this segment was the register's last.
     handle: Option<SegmentHandle>,
     sent_trims: Vec<Trim>,
+    damaged_count: usize,
     directories: DirectoryCache,
     /// The index of the last image that this task has seen, and the store's flushed bytes at that index.
     flushed_bytes: Option<(u64, u64)>,
@@ -97,6 +98,7 @@ impl MirrorSource {
             register: &register,
             handle: None,
             sent_trims: Vec::new(),
+            damaged_count: 0,
             directories: DirectoryCache::new(),
             flushed_bytes: None,
             planned_sizes: None,
@@ -151,6 +153,11 @@ impl Maintenance<'_> {
         let copies = Vec::from_iter(all_copies.iter().filter(|copy| !copy.is_damaged).cloned());
         let image = Coverage::compute_for_newest_image(&copies);
         self.update_state(&register, &copies, image.as_ref());
+        source.report_damaged_copies(
+            address,
+            all_copies.len() - copies.len(),
+            &mut self.damaged_count,
+        );
         if all_copies.iter().any(|copy| copy.is_damaged && copy.epoch == register.epoch) {
             return Err(MirrorRefusal::Damaged("it has changed or lost an image".into()).into());
         }
