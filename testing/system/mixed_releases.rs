@@ -5,6 +5,7 @@
 use vireo_cluster::Node;
 use vireo_faults::Fault;
 use vireo_protocol::MessageStatus;
+use vireo_protocol::attachment::{AttachmentId, create_attachment, delete_attachment};
 
 use crate::support::{
     BINARY, TIMEOUT, TestFederation, generate_texts, run_binary, run_cli, stop_node, wait_until,
@@ -120,6 +121,64 @@ async fn old_client_shows_edits_as_messages_and_its_upgrade_keeps_them_deletable
     assert_eq!(read_timeline(&old_binary).await, "silent expiring edit control old");
     delete_message(&ids[1], "new").await;
     assert_eq!(read_timeline(BINARY).await, "silent erased edit control old deleted new");
+}
+
+#[tokio::test]
+#[ignore = "needs the previous release"]
+async fn attachments_reach_an_old_home_only_directly_and_never_move_there() {
+    let (federation, old_binary) = (start_federation().await, get_old_binary());
+    let run_command = async |binary: &str, name: &str, arguments: &[&str]| {
+        let profile = federation.root_directory().join(name);
+        run_binary(binary, &[&["--profile", profile.to_str().unwrap()], arguments].concat(), "")
+            .await
+    };
+    let get_url = |index| federation.get_relay(index).url.as_str();
+    let mut accounts = Vec::new();
+    for (binary, name, index) in
+        [(BINARY, "alice", NEW), (BINARY, "bob", OLD), (&old_binary, "old", OLD)]
+    {
+        let output =
+            run_command(binary, name, &["account", "create", "--relay", get_url(index)]).await;
+        accounts
+            .push(output.expect_success().pop().unwrap()["account"].as_str().unwrap().to_owned());
+    }
+    let [input, output] = ["input", "output"].map(|name| federation.root_directory().join(name));
+    let (input, output) = (input.to_str().unwrap(), output.to_str().unwrap());
+    std::fs::write(input, "content".repeat(50_000)).unwrap();
+    let send =
+        ["send", &accounts[1], "text", "--also-to", &accounts[2], "--attach", input, "--wait"];
+    let sent = run_command(BINARY, "alice", &send).await.expect_success();
+    run_command(BINARY, "bob", &send).await.expect_error("unsupported");
+    let entries = run_command(&old_binary, "old", &["timeline"]).await.expect_success();
+    assert!(
+        entries[0]["text"].as_str().unwrap().starts_with("text\n[upgrade Vireo"),
+        "{entries:?}"
+    );
+
+    let id = sent[0]["attachments"][0]["id"].as_str().unwrap();
+    let download = ["attachment", "download", id, "--output", output, "--allow-direct"];
+    run_command(BINARY, "bob", &download[..5]).await.expect_error("unsupported");
+    run_command(BINARY, "bob", &download).await.expect_success();
+    assert!(std::fs::read(output).unwrap() == std::fs::read(input).unwrap());
+
+    let move_account = ["account", "move", "--to", get_url(OLD), "--drop-attachments"];
+    let detail = run_command(BINARY, "alice", &move_account[..4]).await.expect_error("unsupported");
+    assert!(detail.contains("--drop-attachments"), "{detail}");
+    run_command(BINARY, "alice", &move_account).await.expect_success();
+
+    // The home refuses by itself, for a client that does not check.
+    let (account, id) = (federation.create_account(NEW).await, AttachmentId([1; 16]));
+    account.session.attempt_call(create_attachment(id, 1).into()).await.unwrap();
+    let delete_when_refused = async {
+        let arguments = ["accounts", &account.id.to_string()];
+        wait_until(async || {
+            let summaries = federation.get_node(NEW).run_admin_command(&arguments).await.unwrap();
+            summaries[0]["damage"].as_str().is_some_and(|cause| cause.contains("has attachments"))
+        })
+        .await;
+        account.session.attempt_call(delete_attachment(id).into()).await.unwrap();
+    };
+    tokio::join!(account.move_to(federation.get_relay(OLD).id), delete_when_refused).0.unwrap();
 }
 
 #[tokio::test]

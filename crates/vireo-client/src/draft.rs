@@ -1,11 +1,12 @@
 //! A message to send, and the result of sending it.
 
-use crate::GroupId;
+use crate::attachment::{MAX_MESSAGE_ATTACHMENTS, join_content};
+use crate::{Attachment, GroupId};
 use std::time::Duration;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use vireo_protocol::{AccountId, ApiError, MessageKey, MessageStatus};
+use vireo_protocol::{AccountId, ApiError, Digest, MessageKey, MessageStatus};
 
 /// A message to send.
 #[derive(Clone)]
@@ -22,6 +23,8 @@ pub struct Draft {
     pub lifetime: Option<Duration>,
     /// Whether the message causes no push wake-up and is never unread, as for a read receipt.
     pub is_silent: bool,
+    /// Up to 32. Each takes about 160 bytes of the content's limit, plus its name.
+    pub attachments: Vec<Attachment>,
 }
 
 impl Draft {
@@ -33,6 +36,7 @@ impl Draft {
             idempotency_key: None,
             lifetime: None,
             is_silent: false,
+            attachments: Vec::new(),
         }
     }
 
@@ -54,6 +58,30 @@ impl Draft {
     /// Makes the message silent.
     pub fn silent(self) -> Self {
         Self { is_silent: true, ..self }
+    }
+
+    /// Adds an uploaded or received attachment.
+    pub fn with_attachment(mut self, attachment: Attachment) -> Self {
+        self.attachments.push(attachment);
+        self
+    }
+
+    /// Returns what is encrypted.
+    pub(crate) fn to_plaintext(&self) -> Bytes {
+        join_content(&self.content, &self.attachments)
+    }
+
+    pub(crate) fn check_limits(&self) -> Result<(), ApiError> {
+        ApiError::check_limit("attachment count", self.attachments.len(), MAX_MESSAGE_ATTACHMENTS)?;
+        check_content_length(self.recipient, &self.to_plaintext())
+    }
+
+    /// Returns what a repetition with the same idempotency key must share. It may have uploaded its files again.
+    pub(crate) fn compute_digest(&self) -> Digest {
+        let digest = Digest::compute(&[&self.recipient.0, &self.content]);
+        self.attachments.iter().fold(digest, |digest, attachment| {
+            Digest::compute(&[&digest.0, &attachment.digest.0, attachment.name.as_bytes()])
+        })
     }
 }
 

@@ -2,12 +2,13 @@
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
+use vireo_protocol::attachment::AttachmentId;
 use vireo_protocol::{
     AccountId, Cursor, DeviceId, ErrorCode, ExpiryReason, MessageKey, MessageStatus, RelayId,
     Timestamp,
 };
 
-use crate::{ConversationId, GroupId, MessageId};
+use crate::{Attachment, ConversationId, GroupId, MessageId};
 
 /// One position of the account's timeline.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -41,6 +42,8 @@ pub enum EntryKind {
         is_silent: bool,
         /// Set if the message is to a group, of which this device knows the sender as a member.
         group: Option<GroupId>,
+        /// The arguments of `download_attachment`.
+        attachments: Vec<Attachment>,
     },
     /// A message from this account will never be delivered.
     Expired {
@@ -232,6 +235,14 @@ pub enum EntryKind {
         pinned: AccountId,
         /// The other account.
         claimant: AccountId,
+    },
+    /// A device could not download an attachment that this account has sent, because that has expired or is lost.
+    /// An upload with `restored_attachment` makes it available again.
+    AttachmentUnavailable {
+        /// The device's account, verified.
+        recipient: AccountId,
+        /// The attachment.
+        attachment: AttachmentId,
     },
 }
 

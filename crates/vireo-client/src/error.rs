@@ -2,6 +2,7 @@
 
 use std::path::PathBuf;
 
+use vireo_protocol::attachment::AttachmentId;
 use vireo_protocol::call::UnexpectedResponse;
 use vireo_protocol::{ApiError, ErrorCode};
 
@@ -51,6 +52,30 @@ pub enum Error {
     /// A link names another account than the directory or this device's pin.
     #[error("{0}")]
     AddressConflict(String),
+    /// A file, or another source or sink of an attachment, cannot be read or written.
+    #[error("{0}")]
+    File(String),
+    /// A download would replace this file.
+    #[error("{0:?} exists, and has other content")]
+    FileExists(PathBuf),
+    /// No stored message has this attachment.
+    #[error("no message in this profile has the attachment {0}")]
+    UnknownAttachment(AttachmentId),
+    /// The file was modified or truncated during its upload.
+    #[error("{0}")]
+    AttachmentChanged(String),
+    /// The owner's home has deleted the attachment after its retention.
+    #[error("attachment {0} has expired")]
+    AttachmentExpired(AttachmentId),
+    /// The attachment has been deleted or lost, or an operator refuses to serve it.
+    #[error("{0}")]
+    AttachmentUnavailable(String),
+    /// A relay or the sender has supplied other bytes than the message describes.
+    #[error("the attachment is corrupt: {0}")]
+    AttachmentCorrupt(String),
+    /// A relay runs a release that lacks what the call needs.
+    #[error("{0}")]
+    Unsupported(String),
     /// The client or session has been dropped.
     #[error("the client is closed")]
     Closed,
@@ -72,6 +97,14 @@ impl Error {
             Self::UnknownGroup(_) => "unknown_group",
             Self::NotPermitted(_) => "not_permitted",
             Self::AddressConflict(_) => "address_conflict",
+            Self::File(_) => "file",
+            Self::FileExists(_) => "file_exists",
+            Self::UnknownAttachment(_) => "unknown_attachment",
+            Self::AttachmentChanged(_) => "attachment_changed",
+            Self::AttachmentExpired(_) => "attachment_expired",
+            Self::AttachmentUnavailable(_) => "attachment_unavailable",
+            Self::AttachmentCorrupt(_) => "attachment_corrupt",
+            Self::Unsupported(_) => "unsupported",
             Self::Closed => "closed",
         }
         .to_owned()

@@ -25,6 +25,7 @@
 
 mod addresses;
 mod approvals;
+mod attachment;
 mod client;
 mod context;
 mod conversations;
@@ -64,8 +65,10 @@ mod settings_record;
 #[cfg(any(test, feature = "test-device"))]
 #[allow(clippy::disallowed_methods)]
 mod test_device;
+mod transfers;
 
 pub use approvals::code::LinkCode;
+pub use attachment::{Attachment, MAX_MESSAGE_ATTACHMENTS};
 pub use client::Client;
 pub use client::ephemerals::{EphemeralMessage, EphemeralStream, MAX_EPHEMERAL_BYTES};
 pub use client::link::LinkRequest;
@@ -91,6 +94,9 @@ pub use profile::deliveries::MemberOutcome;
 pub use profile::groups::GroupStatus;
 #[cfg(feature = "test-device")]
 pub use test_device::TestDevice;
+pub use transfers::storage::{AttachmentSink, AttachmentSource, MemorySink};
+pub use transfers::{TransferOptions, TransferProgress};
+pub use vireo_protocol::attachment::{AttachmentId, MAX_ATTACHMENT_BYTES, StoredAttachment};
 pub use vireo_protocol::{
     AccountId, AccountInfo, Address, AddressLink, ApiError, CommittedRoute, Cursor, Device,
     DeviceId, ErrorCode, ExpiryReason, MessageKey, MessageStatus, PlacementStatus,

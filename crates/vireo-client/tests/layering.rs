@@ -9,11 +9,11 @@ use syn::{ImplItem, Item};
 
 /// From the lowest to the highest. `docs/architecture.md` describes the layers.
 const MODULES: &str = "
-    platform error group_id message_id entry draft peer device_list priority_semaphore outages payload
+    platform error group_id message_id attachment entry draft peer device_list priority_semaphore outages payload
     profile crypto
     copies omitted_copies device_changes home_changes settings_record addresses conversations repair groups reader approvals
     session options discovery context
-    key_fetch pages former_homes outcomes reviews inbox outbox maintenance
+    transfers key_fetch pages former_homes outcomes reviews inbox outbox maintenance
     client";
 
 /// The types whose methods are defined in several modules, each with the name of its variables.

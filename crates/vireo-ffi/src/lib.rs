@@ -2,6 +2,7 @@
 //! types and has no logic of its own.
 
 mod addresses;
+mod attachments;
 mod ephemerals;
 #[cfg(all(target_os = "linux", target_pointer_width = "64"))]
 mod file_locks;
@@ -21,6 +22,7 @@ use parking_lot::Mutex;
 use vireo_client::{self as client, Cursor, PushSubscription, Scope};
 
 use crate::addresses::{look_up_account, resolve_account, resolve_conversation};
+use crate::attachments::Attachment;
 use crate::ephemerals::EphemeralStream;
 use crate::handle::ClientHandle;
 use crate::messages::{Conversation, ConversationMessage, OutboxMessage};
@@ -115,7 +117,7 @@ impl Client {
 
     /// Sends a message and waits until the home has saved it. With an `idempotency_key`, it is safe
     /// to repeat a call that was cancelled or killed. The other arguments are those of `Draft`.
-    #[uniffi::method(default(idempotency_key = None, lifetime = None, is_silent = false))]
+    #[uniffi::method(default(idempotency_key = None, lifetime = None, is_silent = false, attachments = []))]
     async fn send(
         &self,
         recipient: String,
@@ -123,11 +125,13 @@ impl Client {
         idempotency_key: Option<String>,
         lifetime: Option<Duration>,
         is_silent: bool,
+        attachments: Vec<Attachment>,
     ) -> Result<Outcome> {
         let order = self.0.send_order.clone();
         self.0
             .run_call(|client| async move {
-                let draft = Draft { recipient, content, idempotency_key, lifetime, is_silent };
+                let draft =
+                    Draft { recipient, content, idempotency_key, lifetime, is_silent, attachments };
                 let outgoing = order.enqueue_drafts(&client, vec![draft]).await?.pop();
                 Ok(outgoing.ok_or(client::Error::Closed)?.wait_until_saved().await?.into())
             })

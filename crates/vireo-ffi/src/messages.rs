@@ -2,6 +2,8 @@
 
 use vireo_client::{self as client, ExpiryReason, Scope};
 
+use crate::attachments::Attachment;
+
 /// A message that the home has not saved yet.
 #[derive(uniffi::Record)]
 pub(crate) struct OutboxMessage {
@@ -88,6 +90,8 @@ pub(crate) struct ConversationMessage {
     expires_at_ms: Option<u64>,
     #[uniffi(default = false)]
     is_silent: bool,
+    #[uniffi(default = [])]
+    attachments: Vec<Attachment>,
 }
 
 impl From<client::ConversationMessage> for ConversationMessage {
@@ -107,6 +111,7 @@ impl From<client::ConversationMessage> for ConversationMessage {
             key: message.key.to_string(),
             sent_at_ms: message.key.timestamp().0,
             content: message.content.into(),
+            attachments: message.attachments.into_iter().map(Attachment::from).collect(),
             status,
             reason,
             detail,

@@ -8,6 +8,7 @@ use vireo_client::{
     self as client, ConversationId, Cursor, ExpiryReason, MessageKey, MessageStatus,
 };
 
+use crate::attachments::Attachment;
 use crate::groups::GroupChange;
 use crate::messages::SentMessage;
 
@@ -67,19 +68,26 @@ pub(crate) struct Draft {
     /// Whether the message causes no push wake-up and is never unread, as for a read receipt.
     #[uniffi(default = false)]
     pub is_silent: bool,
+    /// Up to 32 uploaded or received attachments.
+    #[uniffi(default = [])]
+    pub attachments: Vec<Attachment>,
 }
 
 impl TryFrom<Draft> for client::Draft {
     type Error = Error;
 
     fn try_from(draft: Draft) -> Result<Self, Error> {
-        let Draft { recipient, content, idempotency_key, lifetime, is_silent } = draft;
+        let Draft { recipient, content, idempotency_key, lifetime, is_silent, attachments } = draft;
         Ok(Self {
             recipient: parse_text::<ConversationId>(&recipient)?.to_address(),
             content: content.into(),
             idempotency_key,
             lifetime,
             is_silent,
+            attachments: attachments
+                .into_iter()
+                .map(TryInto::try_into)
+                .collect::<Result<_, _>>()?,
         })
     }
 }
@@ -162,6 +170,9 @@ pub(crate) struct Message {
     /// Set if the message is to a group.
     #[uniffi(default = None)]
     group: Option<String>,
+    /// The arguments of `download_attachment`.
+    #[uniffi(default = [])]
+    attachments: Vec<Attachment>,
 }
 
 /// The author's edit of a received message.
@@ -198,6 +209,7 @@ pub(crate) enum EntryKind {
     GroupMessagesMissing,
     GroupMessageRefused,
     AddressConflict,
+    AttachmentUnavailable,
 }
 
 /// One position of the timeline.
@@ -213,8 +225,8 @@ pub(crate) struct Entry {
     /// The message from this account, for the kinds `Expired` and `Unknown`.
     outcome: Option<Outcome>,
     /// That message's recipient, the linked or sending device, why a message is unreadable or failed, the first
-    /// dropped position, the new home, the scope of a deletion, the name of an invitation's group, or the address that
-    /// `sender` claims while it is pinned to `recipient`.
+    /// dropped position, the new home, the scope of a deletion, the name of an invitation's group, the address that
+    /// `sender` claims while it is pinned to `recipient`, or the id of an unavailable attachment.
     detail: Option<String>,
     /// The sender of the message or the invitation that the entry concerns. It is unverified for `Unreadable`.
     #[uniffi(default = None)]
@@ -275,7 +287,10 @@ impl From<client::Entry> for Entry {
                 (Some(sender), Some(recipient), Some(key))
             }
             client::EntryKind::SentMessagesMissing { key, .. } => (None, None, Some(key)),
-            client::EntryKind::Resent { recipient, .. } => (None, Some(recipient), None),
+            client::EntryKind::Resent { recipient, .. }
+            | client::EntryKind::AttachmentUnavailable { recipient, .. } => {
+                (None, Some(recipient), None)
+            }
             client::EntryKind::GroupInvitation { inviter, .. } => (Some(inviter), None, None),
             client::EntryKind::AddressConflict { pinned, claimant, .. } => {
                 (Some(claimant), Some(pinned), None)
@@ -296,6 +311,7 @@ impl From<client::Entry> for Entry {
                 content,
                 expires_at,
                 is_silent,
+                attachments,
                 ..
             } => {
                 let (sender, device, key) =
@@ -309,6 +325,7 @@ impl From<client::Entry> for Entry {
                     expires_at_ms: expires_at.map(|time| time.0),
                     is_silent,
                     group: group.clone(),
+                    attachments: attachments.into_iter().map(Attachment::from).collect(),
                 });
                 (EntryKind::Message, None)
             }
@@ -376,6 +393,9 @@ impl From<client::Entry> for Entry {
             client::EntryKind::GroupMessageRefused { .. } => (EntryKind::GroupMessageRefused, None),
             client::EntryKind::AddressConflict { address, .. } => {
                 (EntryKind::AddressConflict, Some(address.to_string()))
+            }
+            client::EntryKind::AttachmentUnavailable { attachment, .. } => {
+                (EntryKind::AttachmentUnavailable, Some(attachment.to_string()))
             }
             client::EntryKind::Control => (EntryKind::Control, None),
         };

@@ -63,6 +63,32 @@ class PackageTest(unittest.IsolatedAsyncioTestCase):
         with self.assertRaises(asyncio.TimeoutError):
             await asyncio.wait_for(anext(vireo.stream_timeline(bob, second.cursor)), 0.1)
 
+    async def test_attachments_are_sent_downloaded_and_deleted(self) -> None:
+        alice, bob = await self.create_client("alice", 0), await self.create_client("bob", 1)
+        source, output = Path(self.directory, "photo.jpg"), Path(self.directory, "output")
+        content, progress = os.urandom(300_000), vireo.Progress()
+        source.write_bytes(content)
+        photo = await alice.upload_attachment(str(source), progress)
+        self.assertEqual(progress.get_transferred_bytes(), len(content))
+        note = await alice.upload_attachment_bytes(b"note", "../x")
+        self.assertEqual([photo.name, note.name], ["photo.jpg", ".._x"])
+        await alice.send(bob.get_account_id(), b"text", attachments=[photo, note])
+
+        message = (await anext(vireo.stream_timeline(bob))).message
+        assert message is not None
+        self.assertEqual((message.content, message.attachments), (b"text", [photo, note]))
+        await bob.download_attachment(await bob.get_attachment(photo.id), str(output))
+        self.assertEqual(output.read_bytes(), content)
+        self.assertTrue((await bob.retain_attachment(note)).is_complete)
+        for stored in await alice.list_attachments():
+            await alice.delete_attachment(stored.id)
+        self.assertEqual(await bob.download_attachment_bytes(note), b"note")
+        with self.assertRaises(vireo.Error.Failed) as failure:
+            await bob.download_attachment_bytes(photo)
+        self.assertEqual(failure.exception.code, "attachment_unavailable")
+        await alice.upload_attachment(str(source), restored_attachment=photo)
+        self.assertEqual(await bob.download_attachment_bytes(photo), content)
+
     async def test_group_has_invitations_messages_outcomes_and_changes(self) -> None:
         alice, bob = await self.create_client("alice", 0), await self.create_client("bob", 1)
         alice_id, bob_id = alice.get_account_id(), bob.get_account_id()

@@ -16,11 +16,15 @@ use crate::support::{BINARY, TestFederation, apply_timeout, wait_until};
 
 const MARKER: &str = "secret#";
 
-/// Returns the size of the files in `directory`, and the indexes of the messages that they contain.
-pub(super) fn scan_profile(directory: &Path) -> (usize, BTreeSet<usize>) {
+pub(super) fn read_profile_files(directory: &Path) -> Vec<u8> {
     // Closing a descriptor of the database in this process would release its SQLite locks.
     let paths = std::fs::read_dir(directory).unwrap().map(|file| file.unwrap().path());
-    let bytes = std::process::Command::new("cat").args(paths).output().unwrap().stdout;
+    std::process::Command::new("cat").args(paths).output().unwrap().stdout
+}
+
+/// Returns the size of the files in `directory`, and the indexes of the messages that they contain.
+pub(super) fn scan_profile(directory: &Path) -> (usize, BTreeSet<usize>) {
+    let bytes = read_profile_files(directory);
     let text = String::from_utf8_lossy(&bytes);
     let indexes = text
         .split(MARKER)

@@ -4,6 +4,7 @@ mod account_state;
 mod addresses;
 mod approvals;
 mod archives;
+pub(crate) mod attachments;
 mod block_history;
 mod closure;
 mod commands;

@@ -49,6 +49,10 @@ impl UserProcess {
         self.child.stdin.as_mut().unwrap().write_all(text.as_bytes()).await.unwrap();
     }
 
+    pub async fn kill(mut self) {
+        self.child.kill().await.unwrap();
+    }
+
     pub async fn read_line(&mut self) -> Value {
         serde_json::from_str(&apply_timeout(self.lines.next_line()).await.unwrap().unwrap())
             .unwrap()

@@ -5,11 +5,11 @@ mod crash_points;
 mod damage;
 mod guards;
 mod image_mirror;
-mod on_demand;
+pub(crate) mod on_demand;
 mod placement;
 mod restore;
 mod switching;
-mod takeover;
+pub(crate) mod takeover;
 mod trickling;
 mod unconfirmed_commits;
 

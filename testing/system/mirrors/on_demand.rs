@@ -64,7 +64,7 @@ async fn relay_with_one_copy_reads_all_of_it_before_it_saves() {
 }
 
 /// Erases the mirror of relay 0, and waits until another has an image and a short log.
-pub(super) async fn replace_log_with_image(federation: &TestFederation) {
+pub(crate) async fn replace_log_with_image(federation: &TestFederation) {
     let mirror_index = find_mirror(federation).await;
     let node = federation.get_node(0);
     let previous = wait_for_status(node, |_| true).await;
@@ -77,7 +77,7 @@ pub(super) async fn replace_log_with_image(federation: &TestFederation) {
     .await;
 }
 
-async fn set_bandwidth(mirror: &Node, megabits_per_second: i64) {
+pub(crate) async fn set_bandwidth(mirror: &Node, megabits_per_second: i64) {
     stop_node(mirror).await;
     mirror.update_config(toml! { mirror_host.max_bandwidth_mbit_s = megabits_per_second }).unwrap();
     mirror.start().unwrap();

@@ -309,7 +309,7 @@ pub(super) async fn assert_single_home(federation: &TestFederation, account: &Te
 }
 
 /// Repeats the command until the directory considers relay 0 silent.
-pub(super) async fn start_takeover(federation: &TestFederation) {
+pub(crate) async fn start_takeover(federation: &TestFederation) {
     wait_until(async || run_relay_command(federation, &["take-over"]).await.is_success).await;
 }
 

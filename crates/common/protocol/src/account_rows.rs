@@ -48,6 +48,10 @@ pub enum RowKind {
     MessageIndex = 14,
     /// `Vec<BlockChange>`. Needs protocol version 4.
     BlockChanges = 15,
+    /// By attachment id: [`crate::attachment::StoredAttachment`]. This and the next need protocol version 4.
+    Attachments = 16,
+    /// By attachment id and big-endian `u32` index: the ciphertext, a `Blob`.
+    AttachmentChunks = 17,
 }
 
 /// The digest of a transfer before its first chunk.
@@ -114,6 +118,27 @@ impl Header {
         self.extensions.0.extend(time.map(HeaderExtension::ErasedAt));
     }
 
+    /// Returns none if the account has no attachment.
+    pub fn get_attachment_usage(&self) -> Option<AttachmentUsage> {
+        self.extensions.iter().find_map(|extension| match *extension {
+            HeaderExtension::Attachments(usage) => Some(usage),
+            _ => None,
+        })
+    }
+
+    /// Returns what the account's attachments take of its quota.
+    pub fn get_attachment_bytes(&self) -> u64 {
+        self.get_attachment_usage().map_or(0, |usage| usage.byte_count)
+    }
+
+    /// Replaces [`HeaderExtension::Attachments`], or removes it if `usage` has no bytes.
+    pub fn set_attachment_usage(&mut self, usage: AttachmentUsage) {
+        self.extensions.0.retain(|extension| !matches!(extension, HeaderExtension::Attachments(_)));
+        self.extensions
+            .0
+            .extend((usage.byte_count > 0).then_some(HeaderExtension::Attachments(usage)));
+    }
+
     /// Returns whether the account keeps only its keys and its deduplication state.
     pub fn is_erased(&self) -> bool {
         self.get_erasure_time().is_some()
@@ -127,6 +152,17 @@ pub enum HeaderExtension {
     ClosedAt(Timestamp),
     /// See [`Header::get_erasure_time`].
     ErasedAt(Timestamp),
+    /// See [`Header::get_attachment_usage`].
+    Attachments(AttachmentUsage),
+}
+
+/// The total of an account's attachments.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct AttachmentUsage {
+    /// What they take of the quota.
+    pub byte_count: u64,
+    /// When the `Sweep` timer is due. Reset by a move.
+    pub sweep_at: Option<Timestamp>,
 }
 
 /// A device's progress through the timeline.

@@ -1,5 +1,6 @@
 //! The requests of a device, each paired with the type of its result.
 
+use crate::attachment::StoredAttachment;
 use crate::directory::{ForwardedRequest, ForwardedResponse};
 use crate::{
     AccountInfo, AccountRequest, AccountResponse, ApiError, DeviceId, EncryptedTagKey, Ephemeral,
@@ -218,6 +219,13 @@ define_parsers! {
     into_block_changes -> Vec<crate::BlockChange> {
         "BlockChanges", Self::Account(AccountResponse::BlockChanges(changes)) => changes
     }
+    into_attachment -> StoredAttachment {
+        "Attachment", Self::Account(AccountResponse::Attachment(attachment)) => attachment
+    }
+    into_attachments -> Vec<StoredAttachment> {
+        "Attachments", Self::Account(AccountResponse::Attachments(attachments)) => attachments
+    }
+    into_chunk -> crate::Blob { "Chunk", Self::Account(AccountResponse::Chunk(chunk)) => chunk }
     into_keys -> KeyBundle { "Keys", Self::Account(AccountResponse::Keys(bundle)) => bundle }
     into_relays -> Vec<Signed<RelayDescriptor>> { "Relays", Self::Relays(relays) => relays }
     into_tag_key -> EncryptedTagKey { "TagKey", Self::TagKey(key) => key }

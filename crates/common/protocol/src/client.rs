@@ -3,6 +3,7 @@
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
+use crate::attachment::{AttachmentRequest, StoredAttachment};
 use crate::{
     AccountId, ApiError, Blob, CommittedRoute, DeviceList, Envelope, Extensions, InitialSettings,
     KeyBundle, MessageKey, MessageStatus, Prekey, RelayId, Route, SettingsPage, SettingsQuery,
@@ -62,6 +63,8 @@ pub enum AccountRequest {
         /// Whether its messages expire instead of being appended.
         blocked: bool,
     },
+    /// Needs protocol version 4.
+    Attachment(AttachmentRequest),
 }
 
 impl Verify for AccountRequest {
@@ -90,6 +93,7 @@ impl Verify for AccountRequest {
             | Self::GetHighestKey
             | Self::GetBlockChanges
             | Self::RepeatBlocked { .. }
+            | Self::Attachment(_)
             | Self::CloseAccount => {}
         }
     }
@@ -275,6 +279,12 @@ pub enum AccountResponse {
     SavedMany(Vec<Result<MessageStatus, ApiError>>),
     /// The last `SetBlocked` of this incarnation for each of the last 64 senders, oldest first.
     BlockChanges(Vec<crate::BlockChange>),
+    /// An attachment of the account.
+    Attachment(StoredAttachment),
+    /// One page of the account's attachments.
+    Attachments(Vec<StoredAttachment>),
+    /// The ciphertext of one chunk of an attachment.
+    Chunk(Blob),
 }
 
 /// An account as one of its devices sees it.

@@ -6,6 +6,7 @@
 
 pub mod account_rows;
 mod address;
+pub mod attachment;
 pub mod call;
 mod client;
 mod devices;

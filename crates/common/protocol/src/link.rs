@@ -74,6 +74,10 @@ pub enum LinkFrame {
     },
     /// A `CompactDeliver` whose envelope is given by its difference from a recent one. Needs protocol version 4.
     CompactCopy(CompactDeliver<EnvelopeDelta>),
+    /// Asks for a chunk of an attachment whose owner's home is the other side. Needs protocol version 4.
+    ChunkRequest(u64, crate::attachment::ChunkQuery),
+    /// Answers the `ChunkRequest` with the same id.
+    ChunkResponse(u64, Result<Blob, ApiError>),
 }
 
 /// An envelope with the sender and the device of a *base*: the last copy of the same body that this
@@ -144,6 +148,7 @@ impl LinkFrame {
     pub fn into_version_3(mut self) -> Option<Self> {
         match &mut self {
             Self::TagKeyRequest(..) | Self::TagKeyResponse(..) | Self::Ephemeral(_) => return None,
+            Self::ChunkRequest(..) | Self::ChunkResponse(..) => return None,
             Self::Message(PeerMessage::FlowRequest(request)) => {
                 if let FlowOperation::Deliver { extensions, .. } = &mut request.operation {
                     extensions.0.clear();

@@ -91,6 +91,9 @@ pub enum Request {
     /// Binds an address of the relay's domain to the logged-in account. Needs protocol version 4.
     /// Answered with `Address`.
     ClaimAddress(Signed<crate::AddressClaim>),
+    /// Gets a chunk of any account's attachment. Without a login, only that account's home answers.
+    /// Needs protocol version 4. Answered with `Account(Chunk)`.
+    GetChunk(crate::attachment::ChunkQuery),
 }
 
 /// An account's complaint about another, from which it has received a message.

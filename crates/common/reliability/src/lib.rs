@@ -7,6 +7,7 @@
 //! [`StallTimer`] whenever it receives a byte.
 
 mod backoff;
+mod chunk_window;
 mod pending_requests;
 mod progress_reporter;
 mod round_trip;
@@ -16,6 +17,7 @@ use std::ops::{Add, Sub};
 use std::time::Duration;
 
 pub use backoff::{Backoff, Jitter};
+pub use chunk_window::ChunkWindow;
 pub use pending_requests::PendingRequests;
 pub use progress_reporter::ProgressReporter;
 pub use round_trip::RoundTripEstimator;

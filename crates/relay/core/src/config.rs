@@ -29,6 +29,10 @@ pub struct Config {
     pub max_timeline_bytes: u64,
     /// Size of an account's unresolved messages from which submits are refused.
     pub max_outbox_bytes: u64,
+    /// Maximum size of an account's attachments.
+    pub max_attachment_bytes: u64,
+    /// How long an attachment is kept after its upload.
+    pub attachment_retention: Duration,
     /// Maximum number of an account's flow records, which bounds what silent peers can leave.
     pub max_flow_records: u64,
     /// Size at which a chunk of a move ends; at most [`PAGE_BYTES`].
@@ -50,6 +54,8 @@ impl Config {
             restrictions: Arc::default(),
             max_timeline_bytes: 2 << 30,
             max_outbox_bytes: 1 << 30,
+            max_attachment_bytes: 4 << 30,
+            attachment_retention: Duration::from_hours(30 * 24),
             max_flow_records: 1_000_000,
             chunk_bytes: PAGE_BYTES,
             account_cache_bytes: 32 << 20,

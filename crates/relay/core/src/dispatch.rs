@@ -7,7 +7,8 @@ use vireo_protocol::{AccountId, FlowOperation, PeerMessage, RelayId};
 use vireo_state::ReadError;
 
 use crate::account::{
-    IndexScans, check_ephemeral, handle_key_query, handle_request, separate_refusal,
+    IndexScans, check_ephemeral, handle_chunk_query, handle_key_query, handle_request,
+    separate_refusal,
 };
 use crate::admin::QueryHandler;
 use crate::lookup::{Lookups, Purpose};
@@ -54,6 +55,7 @@ impl StateMachines {
             Input::Request { request_id, account, device, ref request, .. } => handle_request(
                 transaction,
                 &mut self.scheduler,
+                &self.transfers,
                 request_id,
                 account,
                 device,
@@ -77,6 +79,9 @@ impl StateMachines {
             }
             Input::GetKeys { request_id, ref query } => {
                 handle_key_query(transaction, request_id, query)
+            }
+            Input::GetChunk { request_id, query, is_owner } => {
+                handle_chunk_query(transaction, request_id, query, is_owner)
             }
             Input::CheckEphemeral { request_id, account, sender } => {
                 check_ephemeral(transaction, request_id, account, sender)
@@ -320,6 +325,7 @@ fn handle_timer(
         }
         TimerKind::Delete => delete_copy(transaction, timer, &progress),
         TimerKind::Purge => transaction.run_purge_step(timer, progress),
+        TimerKind::Sweep => transaction.run_sweep_step(timer, progress),
     }
 }
 

@@ -1,5 +1,6 @@
 //! The events that drive a partition.
 
+use vireo_protocol::attachment::ChunkQuery;
 use vireo_protocol::{
     AccountId, AccountRequest, ApiError, CommittedRoute, DeviceId, ErrorCode, InitialSettings,
     KeyQuery, MoveOrRecover, PeerMessage, Placement, PullResult, Register, RelayId, Route,
@@ -52,6 +53,15 @@ pub enum Input {
         request_id: RequestId,
         /// The query.
         query: KeyQuery,
+    },
+    /// Like `GetKeys`, for a chunk of an attachment. It has no order with the owner's other inputs.
+    GetChunk {
+        /// Echoed in [`Output::Reply`].
+        request_id: RequestId,
+        /// The query.
+        query: ChunkQuery,
+        /// Whether a device of the owner asks.
+        is_owner: bool,
     },
     /// Asks whether `account` is at this relay, is open and accepts messages from `sender`. Changes nothing.
     CheckEphemeral {
@@ -141,6 +151,7 @@ impl Input {
             | Self::Register { account, .. } => Some(*account),
             Self::Place { placement, .. } => Some(placement.route.account),
             Self::MoveOrRecover { request, .. } => Some(request.move_route.account),
+            Self::GetChunk { query, .. } => Some(query.owner),
             Self::GetKeys { query, .. } => Some(query.account),
             Self::Peer { message, .. } => Some(message.get_target_account()),
             Self::Claim(route) => Some(route.account),
@@ -159,6 +170,7 @@ impl Input {
             | Self::Place { request_id, .. }
             | Self::MoveOrRecover { request_id, .. }
             | Self::CheckEphemeral { request_id, .. }
+            | Self::GetChunk { request_id, .. }
             | Self::GetKeys { request_id, .. } => {
                 Some(Output::Reply { request_id, result: Err(error) })
             }
@@ -199,6 +211,7 @@ impl Verify for Input {
             Self::Claim(route) => route.add_checks(checks),
             Self::Departure(route) => route.add_checks(checks),
             Self::GetKeys { .. }
+            | Self::GetChunk { .. }
             | Self::CheckEphemeral { .. }
             | Self::LookedUp { .. }
             | Self::LinkChanged(_)

@@ -37,6 +37,8 @@ pub(crate) enum TimerKind {
     ResumePlacement = 7,
     /// Withdraws an account's untransmitted messages, and deletes its content if it is erased.
     Purge = 8,
+    /// Deletes expired attachments.
+    Sweep = 9,
 }
 
 impl TimerKind {
@@ -306,7 +308,9 @@ fn get_delay_until(runtime: &RuntimeStatus, kind: TimerKind, due_at: Timestamp) 
         return Duration::MAX;
     }
     let delay = due_at.duration_since(match kind {
-        TimerKind::Expiry | TimerKind::FlowExpiry | TimerKind::Collect => runtime.get_expiry_time(),
+        TimerKind::Expiry | TimerKind::FlowExpiry | TimerKind::Collect | TimerKind::Sweep => {
+            runtime.get_expiry_time()
+        }
         _ => runtime.now,
     });
     // Only deadlines are set far ahead, so another long delay means that the clock stepped back.

@@ -21,5 +21,5 @@ pub use connection::ConnectionId;
 pub use error::PeerViolation;
 pub use handshake::{DialPurpose, create_hello, parse_hello};
 pub use link::{Incoming, Link, LinkEvent, Origin};
-pub use send_queue::get_chunk_bytes;
+pub use send_queue::{MAX_ATTACHMENT_FRAMES, get_chunk_bytes};
 pub use shares::CreditUser;

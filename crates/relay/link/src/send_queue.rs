@@ -4,12 +4,14 @@ use std::collections::VecDeque;
 
 use vireo_protocol::{LinkFrame, PeerMessage, PullReply, PullResult, encode};
 
-/// Each batch has all ordinary frames and one bulk frame, so move chunks delay other frames little.
+/// Each batch has all ordinary frames, one bulk frame and a few chunks of attachments. So the chunks of
+/// moves and of attachments delay other frames, and each other, little.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
 pub(crate) struct SendQueue {
     ordinary_frames: Vec<LinkFrame>,
     ordinary_bytes: u64,
     bulk_frames: VecDeque<LinkFrame>,
+    attachment_frames: VecDeque<LinkFrame>,
 }
 
 impl SendQueue {
@@ -18,6 +20,11 @@ impl SendQueue {
         // Each copy that accumulates during a dial would be answered with the same chunk.
         if !is_connected && is_pull(&frame) && self.ordinary_frames.contains(&frame) {
             return true;
+        }
+        if let LinkFrame::ChunkResponse(_, Ok(_)) = frame {
+            let has_capacity = is_connected && self.attachment_frames.len() < MAX_ATTACHMENT_FRAMES;
+            self.attachment_frames.extend(has_capacity.then_some(frame));
+            return has_capacity;
         }
         let is_bulk = byte_count >= MIN_BULK_BYTES
             && matches!(frame, LinkFrame::Message(PeerMessage::PullReply(_)));
@@ -52,6 +59,8 @@ impl SendQueue {
     pub fn take_batch(&mut self) -> Vec<LinkFrame> {
         self.ordinary_bytes = 0;
         self.ordinary_frames.extend(self.bulk_frames.pop_front());
+        let count = self.attachment_frames.len().min(MAX_BATCH_ATTACHMENT_FRAMES);
+        self.ordinary_frames.extend(self.attachment_frames.drain(..count));
         std::mem::take(&mut self.ordinary_frames)
     }
 
@@ -60,7 +69,9 @@ impl SendQueue {
     }
 
     pub fn is_empty(&self) -> bool {
-        self.ordinary_frames.is_empty() && self.bulk_frames.is_empty()
+        self.ordinary_frames.is_empty()
+            && self.bulk_frames.is_empty()
+            && self.attachment_frames.is_empty()
     }
 }
 
@@ -83,6 +94,8 @@ pub(crate) fn estimate_frame_bytes(frame: &LinkFrame) -> u64 {
             encode(frame).len().max(MESSAGE_HEADER_BYTES)
         }
         LinkFrame::TagKeyRequest(..) | LinkFrame::TagKeyResponse(..) => MESSAGE_HEADER_BYTES,
+        LinkFrame::ChunkResponse(_, Ok(chunk)) => MESSAGE_HEADER_BYTES + chunk.len(),
+        LinkFrame::ChunkRequest(..) | LinkFrame::ChunkResponse(..) => MESSAGE_HEADER_BYTES,
         LinkFrame::Ephemeral(message) => MESSAGE_HEADER_BYTES + message.ciphertext.len(),
         _ => 0,
     }) as u64
@@ -109,3 +122,6 @@ const MIN_BULK_BYTES: u64 = 64 << 10;
 const MAX_ORDINARY_BYTES: u64 = 8 << 20;
 const MAX_UNCONNECTED_BYTES: u64 = 64 << 10;
 const MAX_BULK_FRAMES: usize = 64;
+/// A peer requests at most this many chunks of attachments at once.
+pub const MAX_ATTACHMENT_FRAMES: usize = 128;
+const MAX_BATCH_ATTACHMENT_FRAMES: usize = 2;

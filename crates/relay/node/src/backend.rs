@@ -7,6 +7,7 @@ use crate::api::{Backend, Invites, Reply, Sessions};
 use futures_util::future::BoxFuture;
 use tokio::time::{Instant, sleep, timeout_at};
 use vireo_core::{Input, RequestId};
+use vireo_protocol::attachment::{AttachmentRequest, ChunkQuery};
 use vireo_protocol::{
     AccountId, AccountRequest, AddressBinding, AddressClaim, ApiError, DeviceId, EncryptedTagKey,
     Ephemeral, ErrorCode, FleetRecord, InitialSettings, KeyBundle, KeyQuery, MoveOrRecover,
@@ -14,6 +15,7 @@ use vireo_protocol::{
 };
 use vireo_transport::LINK_MONITOR;
 
+use crate::Leader;
 use crate::Relay;
 use crate::congestion::spread_retries;
 use crate::event_loop::EventLoops;
@@ -94,12 +96,14 @@ impl Backend for Relay {
         request: AccountRequest,
         reply: Reply,
     ) {
-        self.forward_request(reply, |request_id| Input::Request {
-            request_id,
-            account,
-            device,
-            request,
-        });
+        let is_chunk =
+            matches!(request, AccountRequest::Attachment(AttachmentRequest::PutChunk { .. }));
+        let create_input =
+            move |request_id| Input::Request { request_id, account, device, request };
+        match is_chunk.then(|| self.get_committing_leader()) {
+            Some(Ok(leader)) => leader.store_chunk(account, reply, create_input),
+            _ => self.forward_request(reply, create_input),
+        }
     }
 
     fn send_placement(
@@ -125,6 +129,14 @@ impl Backend for Relay {
             query.validate()?;
             self.get_serving_leader()?.get_keys(query).await
         })
+    }
+
+    fn get_chunk(
+        &self,
+        query: ChunkQuery,
+        reader: Option<AccountId>,
+    ) -> BoxFuture<'_, Result<vireo_protocol::Blob, ApiError>> {
+        Box::pin(async move { self.get_committing_leader()?.get_chunk(query, reader).await })
     }
 
     fn get_cached_home(&self, account: AccountId) -> Option<RelayId> {
@@ -195,14 +207,16 @@ impl Relay {
     }
 
     fn forward_request(&self, reply: Reply, create_input: impl FnOnce(RequestId) -> Input) {
-        match self.get_serving_leader() {
-            // The answer would wait for a commit, and hold its session's memory until then.
-            Ok(_) if self.lease.check_committing().is_err() => {
-                reply.send(Err(self.create_stall_error()))
-            }
+        match self.get_committing_leader() {
             Ok(leader) => leader.send_request(reply, create_input),
             Err(error) => reply.send(Err(error)),
         }
+    }
+
+    /// During a stall, an answer would wait for a commit, and hold its session's memory until then.
+    fn get_committing_leader(&self) -> Result<Arc<Leader>, ApiError> {
+        let leader = self.get_serving_leader()?;
+        self.lease.check_committing().map(|()| leader).map_err(|_| self.create_stall_error())
     }
 
     fn create_stall_error(&self) -> ApiError {

@@ -162,6 +162,11 @@ pub struct LimitsConfig {
     pub max_timeline_bytes: Option<NonZeroU64>,
     /// The maximum size of an account's unresolved messages.
     pub max_outbox_bytes: Option<NonZeroU64>,
+    /// The maximum size of an account's attachments; 0 refuses all uploads.
+    pub max_attachment_bytes: Option<u64>,
+    /// How long an attachment is kept after its upload.
+    #[serde(with = "humantime_serde")]
+    pub attachment_retention: Option<Duration>,
 }
 
 impl LimitsConfig {
@@ -175,6 +180,12 @@ impl LimitsConfig {
                 .max_timeline_bytes
                 .map_or(defaults.max_timeline_bytes, u64::from),
             max_outbox_bytes: self.max_outbox_bytes.map_or(defaults.max_outbox_bytes, u64::from),
+            max_attachment_bytes: self
+                .max_attachment_bytes
+                .unwrap_or(defaults.max_attachment_bytes),
+            attachment_retention: self
+                .attachment_retention
+                .unwrap_or(defaults.attachment_retention),
             ..defaults
         }
     }

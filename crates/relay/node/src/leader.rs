@@ -16,6 +16,7 @@ use vireo_storage::CommitQueue;
 use vireo_transport::threads::follow_load;
 
 use crate::Relay;
+use crate::chunk_limiter::ChunkLimiter;
 use crate::drain::run_drain;
 use crate::event_loop::Task;
 use crate::link::{self, Links};
@@ -33,6 +34,8 @@ pub struct Leader {
     pub(crate) address_writer: parking_lot::Mutex<vireo_storage::Writer>,
     pub(crate) exports: Exports,
     pub(crate) moderation: Moderation,
+    pub(crate) chunk_writes: ChunkLimiter,
+    pub(crate) chunk_reads: ChunkLimiter,
     pub(crate) input_queues: Vec<Arc<SharedQueue>>,
     /// For each partition, see [`vireo_core::Host::set_reserved_bytes`].
     pub(crate) import_reservations: Vec<AtomicU64>,
@@ -57,6 +60,8 @@ impl Leader {
             }),
             commit_queue: commit_queue.clone(),
             exports: Exports::default(),
+            chunk_writes: ChunkLimiter::default(),
+            chunk_reads: ChunkLimiter::default(),
             moderation: Moderation::load(&relay, commit_queue),
             address_writer: commit_queue.create_writer().into(),
             invites: Arc::new(Invites::new(commit_queue.create_writer(), relay.clone())),

@@ -8,6 +8,7 @@ pub mod admin;
 pub mod api;
 mod backend;
 mod change_feed;
+mod chunk_limiter;
 mod config;
 mod congestion;
 mod descriptor;

@@ -23,7 +23,7 @@ pub fn get_table_prefix(key: &[u8]) -> Option<&[u8; TABLE_PREFIX_BYTES]> {
 #[inline]
 pub fn get_identifiers(key: &[u8]) -> &[u8] {
     match split_account_key(key) {
-        Some((AccountTable::Timeline, _)) => &[],
+        Some((AccountTable::Timeline | AccountTable::AttachmentChunks, _)) => &[],
         Some((_, identifiers)) => identifiers,
         None if key.get(1..2) == Some(slot::PEER_QUEUES.bytes) => key.get(2..34).unwrap_or(&[]),
         None => &[],

@@ -227,6 +227,10 @@ pub enum AccountTable {
     SharedBodies = 15,
     /// One row.
     BlockChanges = 16,
+    /// By attachment id.
+    Attachments = 17,
+    /// By attachment id and big-endian index.
+    AttachmentChunks = 18,
 }
 
 impl AccountTable {
@@ -235,7 +239,7 @@ impl AccountTable {
         match self {
             Self::KeyRecords => Keyspace::MessageKeys,
             Self::Outbox | Self::SharedBodies => Keyspace::Queues,
-            Self::Timeline | Self::MessageIndex => Keyspace::Timelines,
+            Self::Timeline | Self::MessageIndex | Self::AttachmentChunks => Keyspace::Timelines,
             _ => Keyspace::Records,
         }
     }

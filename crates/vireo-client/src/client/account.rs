@@ -129,6 +129,7 @@ impl Client {
         {
             return Ok(context.fetch_account().await?.route);
         }
+        self.check_attachment_support(destination).await?;
         let placement = federation.sign_move(account_key, *current, destination);
         let route = federation.place_account(placement, invite, on_progress).await?;
         context.session.update_route(route);

@@ -96,14 +96,13 @@ impl Client {
         self.update_conversations().await?;
         let delete =
             self.context.profile.erase(move |database| delete_message(database, own, id, scope));
-        match delete.await? {
-            Some(row_id) => self.wait_for_saved_row(row_id).await.map(drop),
-            None => Ok(()),
-        }
+        let Some(row_id) = delete.await? else { return Ok(()) };
+        self.wait_for_saved_row(row_id).await?;
+        self.context.delete_released_attachments().await
     }
 
     /// Stores the outcomes that the outbox holds, indexes the history and erases the expired messages.
-    async fn update_conversations(&self) -> Result<()> {
+    pub(super) async fn update_conversations(&self) -> Result<()> {
         let profile = &self.context.profile;
         self.enqueue(Vec::new()).await?;
         // Each page is a transaction, so that the first call on a long history blocks no other write.

@@ -3,6 +3,7 @@
 mod account;
 mod addresses;
 mod archive;
+mod attachments;
 mod closure;
 mod contacts;
 mod conversations;
@@ -115,6 +116,7 @@ impl Client {
                         (context.maintain_account_once().await, context.flush_settings().await)
                     },
                     self.finish_messages(),
+                    context.delete_released_attachments(),
                     context.session.flush_acknowledgement(),
                     context.overdue_route_check.lock()
                 )
@@ -202,6 +204,7 @@ impl Client {
             ephemerals: OnceLock::new(),
             ephemeral_recipients: Cache::new(MAX_EPHEMERAL_RECIPIENTS),
             run: Run::generate(),
+            bulk_session: Default::default(),
             tag_keys,
         });
         let (outbox, requests) = mpsc::unbounded_channel();

@@ -95,7 +95,7 @@ impl Client {
     /// that opens the profile.
     pub async fn enqueue(&self, drafts: Vec<Draft>) -> Result<Vec<Outgoing>> {
         for draft in &drafts {
-            draft::check_content_length(draft.recipient, &draft.content)?;
+            draft.check_limits()?;
             if let Some(lifetime) = draft.lifetime.filter(|lifetime| !LIFETIMES.contains(lifetime))
             {
                 let detail = format!("lifetime is {lifetime:?}, expected 1 ms to 100 years");

@@ -30,6 +30,8 @@ pub(crate) struct Context {
     pub profile: Profile,
     pub federation: Federation,
     pub session: DeviceSession,
+    /// The session of the running transfers of attachments.
+    pub bulk_session: parking_lot::Mutex<std::sync::Weak<DeviceSession>>,
     pub account: AccountId,
     pub account_key: Option<SecretKey>,
     pub device_key: SecretKey,

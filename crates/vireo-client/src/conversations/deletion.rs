@@ -15,6 +15,7 @@ use crate::message_id::HeaderId;
 use crate::payload::attributes::Target;
 use crate::payload::notice::Notice;
 use crate::peer::{Peer, Recipient};
+use crate::profile::attachments::release_attachments;
 use crate::profile::attributes::list_edits;
 use crate::profile::deliveries::GroupMessage;
 use crate::profile::groups::list_audience_since;
@@ -190,6 +191,7 @@ fn erase_sent_messages(
     for id in ids {
         database.execute_cached("UPDATE sent SET is_deleted = 1 WHERE message_id = ?", [id.0])?;
         if reach == Reach::BothAccounts {
+            release_attachments(database, *id)?;
             let sql = "SELECT requester FROM resends WHERE message_id = ?";
             if let Some(Peer { account, .. }) = database.query_value(sql, [id.0])? {
                 erase_queued_jobs(database, account, ids)?;

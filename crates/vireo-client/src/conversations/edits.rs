@@ -41,6 +41,7 @@ pub(crate) fn queue_edit(
         is_silent: true,
         expiry: expiry.or(load_attributes(database, target.id)?.expiry),
         edit: Some(Edit { target, revision }),
+        has_attachments: false,
     };
     let edit_id = HeaderId::generate();
     let (row_id, _) = insert_draft_with_id(database, &Draft::new(recipient, content), edit_id)??;

@@ -6,6 +6,7 @@ use vireo_protocol::{AccountId, Cursor, MessageKey};
 
 use crate::message_id::HeaderId;
 use crate::payload::attributes::Target;
+use crate::profile::attachments::index_attachment;
 use crate::profile::attributes::load_attributes;
 use crate::profile::history::{load_entries, raise_cursors};
 use crate::profile::sql::{Encoded, Statements};
@@ -81,7 +82,10 @@ pub(crate) fn index_history_page(database: &Connection) -> Result<bool> {
     entries.retain(|entry| entry.cursor.incarnation == incarnation);
     for Entry { cursor, kind, .. } in &entries {
         let (sender, key, id, revision, is_silent, group) = match *kind {
-            EntryKind::Message { sender, key, id, is_silent, group, .. } => {
+            EntryKind::Message { sender, key, id, is_silent, group, ref attachments, .. } => {
+                for attachment in attachments {
+                    index_attachment(database, attachment.id(), *cursor)?;
+                }
                 (sender, key, id, 0, is_silent, group)
             }
             EntryKind::Edited { sender, key, id, revision, group, .. } => {

@@ -5,13 +5,14 @@ use rusqlite::{Connection, Row};
 use vireo_protocol::{AccountId, DeviceId, MessageKey, Timestamp};
 
 use super::deletion::is_deleted;
+use crate::attachment::split_content;
 use crate::message_id::HeaderId;
 use crate::peer::Recipient;
 use crate::profile::attributes::{list_edits, load_attributes};
 use crate::profile::outbox::derive_format_3_id;
 use crate::profile::sql::{Encoded, Statements};
 use crate::profile::stored_entry::Stored;
-use crate::{Entry, EntryKind, MessageId, Result, SentStatus};
+use crate::{Attachment, Entry, EntryKind, MessageId, Result, SentStatus};
 
 /// A message that this account has sent or received.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -28,6 +29,8 @@ pub struct ConversationMessage {
     pub key: MessageKey,
     /// The plaintext, after the last edit.
     pub content: Bytes,
+    /// No edit changes them.
+    pub attachments: Vec<Attachment>,
     /// The revision of that edit; 0 if the message has not been edited.
     pub revision: u32,
     /// When a disappearing message is deleted. `None` while it is queued.
@@ -181,8 +184,17 @@ impl<'a> Page<'a> {
 }
 
 fn convert_entry(database: &Connection, entry: Entry) -> Result<Option<ConversationMessage>> {
-    let EntryKind::Message { sender, device, key, mut content, id, expires_at, is_silent, .. } =
-        entry.kind
+    let EntryKind::Message {
+        sender,
+        device,
+        key,
+        mut content,
+        id,
+        expires_at,
+        is_silent,
+        attachments,
+        ..
+    } = entry.kind
     else {
         return Ok(None);
     };
@@ -204,6 +216,7 @@ fn convert_entry(database: &Connection, entry: Entry) -> Result<Option<Conversat
         device,
         key,
         content,
+        attachments,
         revision,
         expires_at,
         is_silent,
@@ -254,7 +267,8 @@ fn build_sent_message(
     if attributes.edit.is_some() {
         return Ok(None);
     }
-    let mut last = (0, content);
+    let (content, attachments) = split_content(content.into(), attributes.has_attachments);
+    let mut last = (0, Vec::from(content));
     for (edit_id, revision) in list_edits(database, id)? {
         if revision < last.0 {
             break;
@@ -273,6 +287,7 @@ fn build_sent_message(
         device,
         key,
         content: last.1.into(),
+        attachments,
         revision: last.0,
         expires_at: attributes.get_expiry_time(),
         is_silent: attributes.is_silent,

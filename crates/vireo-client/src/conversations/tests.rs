@@ -66,8 +66,11 @@ impl TestDevice {
     }
 
     fn send_edit(&self, recipient: &Self, target: Target, revision: u32, text: &str) -> EntryKind {
-        let attributes =
-            Attributes { is_silent: true, expiry: None, edit: Some(Edit { target, revision }) };
+        let attributes = Attributes {
+            is_silent: true,
+            edit: Some(Edit { target, revision }),
+            ..Attributes::default()
+        };
         self.send_text(recipient, HeaderId::generate(), attributes, text)
     }
 

@@ -1,6 +1,7 @@
 //! End-to-end encryption inside profile transactions. `docs/encryption.md` describes the scheme.
 
 pub(crate) mod chains;
+pub(crate) mod chunks;
 pub(crate) mod cipher;
 pub(crate) mod ephemerals;
 pub(crate) mod fallback;

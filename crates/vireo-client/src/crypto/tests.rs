@@ -204,6 +204,7 @@ fn largest_message_to_the_most_devices_fits_an_envelope() {
         Extension::TransientSessions(vec![[0; 8]; MAX_ACTIVE_DEVICES]),
         Extension::AliasIds([HeaderId::generate(); 2]),
         Extension::Attributes(Attributes {
+            has_attachments: true,
             is_silent: true,
             expiry: Some(Expiry::At(Timestamp(1 << 48))),
             edit: Some(Edit {

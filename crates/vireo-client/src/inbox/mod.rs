@@ -23,6 +23,7 @@ use crate::pages::positions::{Item, check_positions, verify_signatures};
 use crate::peer::Recipient;
 use crate::platform::task::{AbortOnDropHandle, spawn};
 use crate::platform::time::{Instant, sleep};
+use crate::profile::attachments::delete_obsolete_attachment_rows;
 use crate::profile::attributes::delete_obsolete_attributes;
 use crate::profile::former_homes::report_unread_archives;
 use crate::profile::groups::delete_obsolete_group_rows;
@@ -221,6 +222,7 @@ fn collect_garbage(database: &Connection, read_through: Timestamp) -> Result<()>
         delete_obsolete_rows(database, read_through)?;
         delete_obsolete_records(database, read_through)?;
         delete_obsolete_attributes(database)?;
+        delete_obsolete_attachment_rows(database, read_through)?;
         delete_obsolete_group_rows(database, read_through)?;
         delete_obsolete_deletions(database, read_through)?;
         CollectedThrough(read_through).store(database)?;

@@ -18,7 +18,10 @@ impl Context {
                 tracing::warn!(%error, "cannot erase the expired messages");
                 None
             });
-            sleep(remaining.map_or(POLL_INTERVAL, |time| time.min(POLL_INTERVAL))).await;
+            let delay = remaining.map_or(POLL_INTERVAL, |time| time.min(POLL_INTERVAL));
+            // The next round repeats a deletion that fails or is cut short.
+            let release = timeout(delay, self.delete_released_attachments());
+            drop(tokio::join!(release, sleep(delay)));
         }
     }
 

@@ -3,6 +3,9 @@
 use rusqlite::Connection;
 use vireo_protocol::{AccountId, Envelope, MessageKey};
 
+use crate::attachment::TRAILER_START;
+use crate::message_id::HeaderId;
+use crate::profile::attributes::load_attributes;
 use crate::profile::sql::{Encoded, Statements};
 use crate::{Error, Result};
 
@@ -27,15 +30,15 @@ pub struct OutboxMessage {
 pub(crate) fn list_messages(database: &Connection) -> Result<Vec<OutboxMessage>> {
     let mut statement = database.prepare_cached(
         "SELECT id, recipient, NULL, idempotency_key, length(content), substr(content, 1, ?1),
-         (SELECT key FROM sent WHERE message_id = outbox_queued.message_id)
+         (SELECT key FROM sent WHERE message_id = outbox_queued.message_id), message_id
          FROM outbox_queued CROSS JOIN outbox USING (id) WHERE job IS NULL AND parent_id IS NULL
          UNION ALL
          SELECT outbox.id, NULL, envelope, idempotency_key, length(content), substr(content, 1, ?1),
-         NULL FROM outbox_sealed CROSS JOIN outbox USING (id) LEFT JOIN sent ON sent.key = outbox_sealed.key
+         NULL, sent.message_id FROM outbox_sealed CROSS JOIN outbox USING (id) LEFT JOIN sent ON sent.key = outbox_sealed.key
          LEFT JOIN sent_contents ON sent_contents.id = sent.id
          WHERE job IS NULL AND outbox.parent_id IS NULL
          UNION ALL
-         SELECT outbox.id, recipient, NULL, idempotency_key, length(content), substr(content, 1, ?1), sent.key
+         SELECT outbox.id, recipient, NULL, idempotency_key, length(content), substr(content, 1, ?1), sent.key, message_id
          FROM group_messages CROSS JOIN sent USING (message_id) CROSS JOIN outbox ON outbox.id = outbox_id
          LEFT JOIN sent_contents ON sent_contents.id = sent.id
          WHERE EXISTS (SELECT 1 FROM outbox AS child WHERE child.parent_id = outbox.id AND child.finished_at IS NULL)
@@ -46,16 +49,29 @@ pub(crate) fn list_messages(database: &Connection) -> Result<Vec<OutboxMessage>>
             Some(Encoded(Envelope { message, .. })) => (message.flow.recipient, Some(message.key)),
             None => (AccountId(row.get(1)?), row.get::<_, Option<_>>(6)?.map(MessageKey)),
         };
-        Ok(OutboxMessage {
+        let message = OutboxMessage {
             id: row.get(0)?,
             recipient,
             key,
             idempotency_key: row.get(3)?,
             length: row.get::<_, Option<_>>(4)?.unwrap_or_default(),
             excerpt: row.get::<_, Option<_>>(5)?.unwrap_or_default(),
-        })
+        };
+        Ok((message, row.get::<_, Option<_>>(7)?.map(HeaderId)))
     })?;
-    Ok(rows.collect::<rusqlite::Result<_>>()?)
+    let remove_descriptors = |row: rusqlite::Result<(OutboxMessage, Option<HeaderId>)>| {
+        let (mut message, id) = row?;
+        let mut windows = message.excerpt.windows(TRAILER_START.len());
+        if let Some((id, length)) =
+            id.zip(windows.rposition(|text| text == TRAILER_START.as_bytes()))
+            && load_attributes(database, id)?.has_attachments
+        {
+            message.excerpt.truncate(length);
+            message.length = length;
+        }
+        Ok(message)
+    };
+    rows.map(remove_descriptors).collect()
 }
 
 pub(crate) fn cancel_message(database: &Connection, id: u64) -> Result<()> {

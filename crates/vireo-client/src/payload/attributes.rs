@@ -14,6 +14,8 @@ pub(crate) struct Attributes {
     pub expiry: Option<Expiry>,
     /// Set if the content replaces that of an earlier message.
     pub edit: Option<Edit>,
+    /// Whether the plaintext ends with descriptors.
+    pub has_attachments: bool,
 }
 
 impl Attributes {

@@ -73,6 +73,8 @@ pub(crate) enum Notice {
     HomeChanged { rank: RouteRank, home: RelayId, previous_home: Option<RelayId> },
     /// Only queued: it is sent as an [`Extension::Addresses`](super::Extension::Addresses).
     Addresses(AddressNotice),
+    /// To the sender of an attachment, which a device of the recipient could not download.
+    AttachmentUnavailable { id: vireo_protocol::attachment::AttachmentId },
 }
 
 /// What a device tells others about addresses, encrypted.

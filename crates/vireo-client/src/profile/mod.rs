@@ -4,6 +4,7 @@
 //! envelope or the history entry that it produced.
 
 pub(crate) mod addressees;
+pub(crate) mod attachments;
 pub(crate) mod attributes;
 pub(crate) mod contacts;
 pub(crate) mod deliveries;
@@ -181,6 +182,7 @@ pub(crate) const MIGRATIONS: [&str; 7] = [
     concat!(include_str!("format_5_sent.sql"), include_str!("format_5_repair.sql")),
     concat!(include_str!("format_6.sql"), include_str!("format_6_pages.sql")),
     concat!(
+        include_str!("format_7_attachments.sql"),
         include_str!("format_7_keys.sql"),
         include_str!("format_7_addresses.sql"),
         include_str!("format_7_conversations.sql"),

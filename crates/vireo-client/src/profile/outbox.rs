@@ -10,6 +10,7 @@ use vireo_protocol::{
 
 use super::deliveries::store_current_audience;
 
+use super::attachments::store_sent_attachments;
 use super::attributes::store_attributes;
 use super::properties::{Identity, Property};
 use super::sql::{Encoded, Statements};
@@ -90,7 +91,7 @@ pub(crate) fn insert_draft_with_id(
 ) -> Result<Result<(RowId, HeaderId), ApiError>> {
     let mut digest = None;
     if let Some(key) = &draft.idempotency_key {
-        let expected = *digest.insert(Digest::compute(&[&draft.recipient.0, &draft.content]).0);
+        let expected = *digest.insert(draft.compute_digest().0);
         // An alias that was used for another recipient names another message.
         let sql = "SELECT id, digest, idempotency_key FROM outbox WHERE idempotency_key = ?1
                    AND (?1 = ?2 OR digest = ?3 OR keyed_recipient = ?4)";
@@ -124,12 +125,17 @@ pub(crate) fn insert_draft_with_id(
     let recipient = digest.map(|_| draft.recipient.0);
     database.execute_cached(sql, (&draft.idempotency_key, digest, recipient))?;
     let id = database.last_insert_rowid();
-    insert_queued_row(database, id, draft.recipient, message_id, &draft.content)?;
+    insert_queued_row(database, id, draft.recipient, message_id, &draft.to_plaintext())?;
     let attributes = Attributes {
         is_silent: draft.is_silent,
         expiry: draft.lifetime.map(Expiry::After),
         edit: None,
+        has_attachments: !draft.attachments.is_empty(),
     };
+    if attributes.has_attachments {
+        let account = Identity::load(database)?.map(|identity| identity.account);
+        store_sent_attachments(database, message_id, &draft.attachments, account)?;
+    }
     store_attributes(database, message_id, attributes)?;
     if let Some(group) = GroupId::from_address(draft.recipient) {
         store_current_audience(database, group, message_id)?;

@@ -46,6 +46,7 @@ impl From<Format6Kind> for EntryKind {
             expires_at: None,
             is_silent: false,
             group: None,
+            attachments: Vec::new(),
         }
     }
 }

@@ -5,6 +5,7 @@ use vireo_protocol::limits::MAX_CLOCK_SKEW;
 use vireo_protocol::{DeviceId, MessageKey, decode};
 
 use super::EntryReader;
+use crate::attachment::split_content;
 use crate::conversations::deletion::is_deleted;
 use crate::conversations::expiry::schedule_expiry;
 use crate::crypto::opener::{OpenError, create_unreadable_error};
@@ -12,6 +13,7 @@ use crate::device_list::compute_incarnation;
 use crate::payload::Payload;
 use crate::payload::notice::Notice;
 use crate::peer::Peer;
+use crate::profile::attachments::store_sent_attachments;
 use crate::profile::attributes::store_attributes;
 use crate::profile::deliveries::store_current_audience;
 use crate::profile::groups::DetectedRestore;
@@ -73,6 +75,12 @@ impl EntryReader<'_> {
                 && find_key(database, record.recipient, record.id)?.is_none()
             {
                 store_attributes(database, record.id, attributes)?;
+                if let Some(content) =
+                    record.content.as_ref().filter(|_| attributes.has_attachments)
+                {
+                    let (_, attachments) = split_content(content.to_vec().into(), true);
+                    store_sent_attachments(database, record.id, &attachments, None)?;
+                }
                 self.has_expiries |= schedule_expiry(database, account, record.id, attributes)?;
                 let (id, is_edit) = (MessageId::new(account, target_id), attributes.edit.is_some());
                 messages.push(SentMessage {

@@ -6,6 +6,7 @@ use vireo_protocol::MessageKey;
 use super::EntryReader;
 use super::deferred::defer_entry;
 use super::replay::EarlierResult;
+use crate::attachment::split_content;
 use crate::conversations::deletion::is_deleted;
 use crate::conversations::expiry::schedule_expiry;
 use crate::conversations::index::resolve_target;
@@ -129,6 +130,7 @@ impl EntryReader<'_> {
             None => {
                 let (id, expires_at) = (MessageId::new(sender, id), attributes.get_expiry_time());
                 let is_silent = attributes.is_silent;
+                let (content, attachments) = split_content(content, attributes.has_attachments);
                 EntryKind::Message {
                     sender,
                     device,
@@ -138,6 +140,7 @@ impl EntryReader<'_> {
                     expires_at,
                     is_silent,
                     group,
+                    attachments,
                 }
             }
         };

@@ -10,6 +10,7 @@ use crate::groups::exchange::Reading;
 use crate::payload::notice::Notice;
 use crate::payload::{Payload, Purpose};
 use crate::peer::Peer;
+use crate::profile::attachments::list_sent_messages;
 use crate::profile::deliveries::convert_to_local_id;
 use crate::profile::former_homes::record_archive;
 use crate::profile::groups::forget_chain_holder;
@@ -84,6 +85,11 @@ impl EntryReader<'_> {
             {
                 record_archive(self.database, archive)?;
                 Ok(EntryKind::Control)
+            }
+            Notice::AttachmentUnavailable { id }
+                if !list_sent_messages(self.database, id)?.is_empty() =>
+            {
+                Ok(EntryKind::AttachmentUnavailable { recipient: peer.account, attachment: id })
             }
             // An unread notice of a release before ae6e30d also names messages that were only requested.
             Notice::Replayed { .. } if !payload.has_only_shown_ids() => Ok(EntryKind::Control),

@@ -13,7 +13,7 @@ use crate::{Error, Result};
 pub(super) type Reply = oneshot::Sender<Result<Response>>;
 
 /// Connects on demand, and closes when dropped.
-pub(super) struct SharedConnection {
+pub(crate) struct SharedConnection {
     requests: mpsc::Sender<(Request, Reply)>,
 }
 

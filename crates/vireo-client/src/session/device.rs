@@ -384,7 +384,8 @@ impl DeviceSession {
         self.federation.options().retry_request(attempt, Error::is_retryable).await
     }
 
-    async fn attempt_call<Output>(&self, call: Call<Output>) -> Result<Output> {
+    /// Sends any request once. A lost connection is a retryable error.
+    pub async fn attempt_call<Output>(&self, call: Call<Output>) -> Result<Output> {
         let (reply, response) = oneshot::channel();
         self.send_command(Command::Call(Box::new(call.request), reply));
         Ok((call.parse_response)(response.await.map_err(|_| Error::Closed)??)?)

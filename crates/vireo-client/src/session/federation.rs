@@ -391,7 +391,7 @@ impl Federation {
         descriptors.into_iter().map(|descriptor| self.add_descriptor(descriptor)).collect()
     }
 
-    pub(super) fn get_shared_connection(&self, relay: RelayId) -> Arc<SharedConnection> {
+    pub(crate) fn get_shared_connection(&self, relay: RelayId) -> Arc<SharedConnection> {
         let mut connections = self.0.connections.lock();
         connections.get(&relay).and_then(Weak::upgrade).unwrap_or_else(|| {
             let connection = Arc::new(SharedConnection::start(self.clone(), relay));

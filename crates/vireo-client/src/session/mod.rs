@@ -30,6 +30,7 @@ mod timeline_reader;
 mod transport;
 mod upload_window;
 
+pub(crate) use connection::SharedConnection;
 pub use device::{DeviceConfig, DeviceSession, Push, SessionState};
 pub(crate) use federation::CONNECTION_ROUND_TRIP_COUNT;
 pub use federation::Federation;

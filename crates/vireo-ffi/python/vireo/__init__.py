@@ -9,6 +9,7 @@ from collections.abc import AsyncIterator
 
 from ._calls import install_driver as _install_driver
 from ._native import (
+    Attachment,
     Client,
     Conversation,
     ConversationMessage,
@@ -31,6 +32,7 @@ from ._native import (
     Message,
     OutboxMessage,
     Outcome,
+    Progress,
     Route,
     Scope,
     SendResult,
@@ -38,11 +40,13 @@ from ._native import (
     SentStatus,
     StandbyPreferences,
     Status,
+    StoredAttachment,
     Timeline,
 )
 from ._profile_guard import install_guard as _install_guard
 
 __all__ = [
+    "Attachment",
     "Client",
     "Conversation",
     "ConversationMessage",
@@ -65,6 +69,7 @@ __all__ = [
     "Message",
     "OutboxMessage",
     "Outcome",
+    "Progress",
     "Route",
     "Scope",
     "SendResult",
@@ -72,6 +77,7 @@ __all__ = [
     "SentStatus",
     "StandbyPreferences",
     "Status",
+    "StoredAttachment",
     "Timeline",
     "stream_timeline",
 ]

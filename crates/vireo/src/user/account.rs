@@ -32,7 +32,13 @@ pub(crate) enum Command {
     /// Show the account's id, address and home
     Show,
     /// Move the account and its messages to another relay
-    Move(Destination),
+    Move {
+        #[command(flatten)]
+        destination: Destination,
+        /// First delete the account's attachments, which a relay of a release without them cannot take
+        #[arg(long)]
+        drop_attachments: bool,
+    },
     /// Leave a home that is unreachable or refuses a move
     ///
     /// If the home is down, the account moves with all its messages once the home returns or its
@@ -109,8 +115,13 @@ pub(super) async fn run_command(
             client.clone()
         }
         Command::Show => Client::open(directory).await?,
-        Command::Move(Destination { to, invite }) => {
+        Command::Move { destination: Destination { to, invite }, drop_attachments } => {
             let client = invocation.open_client().await?;
+            if drop_attachments {
+                invocation
+                    .wait_for("the home", super::attachment::delete_attachments(client))
+                    .await?;
+            }
             let route = invocation
                 .wait_long_for("the move", client.move_to(&to, invite, &on_progress))
                 .await?;

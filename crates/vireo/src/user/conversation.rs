@@ -5,6 +5,7 @@ use serde_json::{Value, json};
 use vireo_client::{Conversation, ConversationMessage, MessageKey, SentStatus};
 
 use super::Invocation;
+use super::attachment::{add_attachments_field, describe_attachments};
 use super::contact::Contacts;
 use super::status::describe_expiry;
 use super::timeline::{add_attribute_fields, add_content_field, describe_content, format_time};
@@ -100,6 +101,7 @@ fn format_message(
     });
     add_attribute_fields(&mut value, message.expires_at, message.is_silent);
     add_content_field(&mut value, content);
+    add_attachments_field(&mut value, &message.attachments);
     if let Some(outbox_id) = message.get_outbox_id() {
         value["outbox_id"] = outbox_id.into();
     }
@@ -113,7 +115,12 @@ fn format_message(
     let id = if has_id { format!("{id}  ") } else { String::new() };
     (
         value,
-        format!("{id}{}  {author}: {}", format_time(key.timestamp()), describe_content(content)),
+        format!(
+            "{id}{}  {author}: {}{}",
+            format_time(key.timestamp()),
+            describe_content(content),
+            describe_attachments(&message.attachments)
+        ),
     )
 }
 

@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 use anyhow::Result;
 use indicatif::{ProgressBar, ProgressDrawTarget, ProgressStyle};
 use parking_lot::Mutex;
-use vireo_client::{Client, Error, ErrorCode, PlacementStatus};
+use vireo_client::{Client, Error, ErrorCode, PlacementStatus, TransferOptions, TransferProgress};
 
 use crate::Context;
 use crate::error::CodedError;
@@ -93,6 +93,43 @@ impl Invocation {
         operation: impl Future<Output = Result<T, Error>>,
     ) -> Result<T> {
         self.apply_timeout(DEFAULT_LONG_TIMEOUT, goal, operation).await
+    }
+
+    /// Waits for the transfer that has `options`, and shows its progress. The default timeout ends only one that stalls.
+    pub async fn wait_for_transfer<T>(
+        &self,
+        goal: &str,
+        options: &TransferOptions,
+        transfer: impl Future<Output = Result<T, Error>>,
+    ) -> Result<T> {
+        let style =
+            ProgressStyle::with_template("{bar:30} {bytes}/{total_bytes} {bytes_per_sec} {msg}");
+        self.progress.set_style(style.expect("the template is a valid constant"));
+        if !self.output.is_json() {
+            self.progress.set_draw_target(ProgressDrawTarget::stderr());
+        }
+        let (mut progress, mut has_failed) = (options.progress.subscribe(), false);
+        let show_progress = progress.wait_for(
+            |TransferProgress { transferred_bytes, total_bytes, last_error, .. }| {
+                has_failed |= last_error.is_some();
+                if !has_failed || *transferred_bytes > self.progress.position() {
+                    self.copy_progress.lock().1 = Some(Instant::now());
+                }
+                let error = last_error.as_ref().map(|error| escape_text(&error.to_string()));
+                self.progress.set_message(error.unwrap_or_default());
+                self.progress.set_length(*total_bytes);
+                self.progress.set_position(*transferred_bytes);
+                false
+            },
+        );
+        let result = tokio::select! {
+            result = self.wait_for(goal, transfer) => result,
+            _ = show_progress => unreachable!("`options` keeps the sender"),
+        };
+        self.progress.finish_and_clear();
+        self.progress.reset();
+        self.copy_progress.lock().1 = None;
+        result
     }
 
     /// Shows `progress` on a terminal, and keeps it for the timeout's error.
@@ -190,6 +227,10 @@ pub(super) fn convert_error(error: anyhow::Error) -> anyhow::Error {
     let hint = match error {
         Error::NoAccount(_) => {
             "; run `vireo account create --relay URL`, or pass another --profile"
+        }
+        Error::FileExists(_) => "; choose another --output, or pass --overwrite",
+        Error::AttachmentExpired(_) | Error::AttachmentUnavailable(_) => {
+            "; ask its sender to upload it again"
         }
         Error::UnknownGroup(_) => "; see `vireo group list`",
         Error::AccountExists(_) => "; see `vireo account show`, or pass another --profile",

@@ -1,6 +1,7 @@
 //! Commands for the user of an account.
 
 mod account;
+mod attachment;
 mod chat;
 mod contact;
 mod content;
@@ -26,6 +27,8 @@ pub(crate) enum Command {
     Account(WithTimeout<Subcommands<account::Command>>),
     /// Send an encrypted message
     Send(WithTimeout<send::Arguments>),
+    /// Download, list or delete the files of messages
+    Attachment(WithTimeout<Subcommands<attachment::Command>>),
     /// Show whether a sent message has been delivered
     Status(WithTimeout<status::Arguments>),
     /// Fetch and print received messages
@@ -66,6 +69,7 @@ pub(crate) async fn run_command(command: Command, context: &Context) -> anyhow::
     match command {
         Command::Account(command) => command.run(context, account::run_command).await,
         Command::Send(command) => command.run(context, send::send_messages).await,
+        Command::Attachment(command) => command.run(context, attachment::run_command).await,
         Command::Status(command) => command.run(context, status::show_status).await,
         Command::Timeline(command) => command.run(context, timeline::print_timeline).await,
         Command::Conversation(command) => {

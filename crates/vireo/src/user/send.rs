@@ -8,9 +8,10 @@ use bytes::Bytes;
 use futures_util::future::join_all;
 use futures_util::stream::{self, BoxStream, StreamExt};
 use tokio::sync::mpsc;
-use vireo_client::{Client, ConversationId, Draft, Error, GroupStatus, Outgoing};
+use vireo_client::{Attachment, Client, ConversationId, Draft, Error, GroupStatus, Outgoing};
 
 use super::Invocation;
+use super::attachment::upload_files;
 use super::contact::Contacts;
 use super::content::{read_file, read_stdin_lines};
 use super::invocation::convert_error;
@@ -18,8 +19,11 @@ use super::status::StatusLine;
 use crate::error::ReportedError;
 
 #[derive(clap::Args)]
-#[command(group = clap::ArgGroup::new("content").required(true))]
-#[command(override_usage = "vireo send [OPTIONS] <ACCOUNT> <TEXT|--file <FILE>|--lines>")]
+#[command(group = clap::ArgGroup::new("content"))]
+#[command(group = clap::ArgGroup::new("input").args(["text", "file", "lines", "attach"]).required(true).multiple(true))]
+#[command(
+    override_usage = "vireo send [OPTIONS] <ACCOUNT> <TEXT|--file <FILE>|--lines|--attach <FILE>>"
+)]
 pub(crate) struct Arguments {
     /// Account id, address, contact name or group id of the recipient
     account: String,
@@ -32,6 +36,9 @@ pub(crate) struct Arguments {
     /// Send each line of stdin as a message; the timeout applies to each
     #[arg(long, group = "content")]
     lines: bool,
+    /// Attach this file (at most 1 GiB); may be repeated. Repeating the command resumes its upload
+    #[arg(long, value_name = "FILE", conflicts_with_all = ["lines", "ephemeral"])]
+    attach: Vec<PathBuf>,
     /// A further recipient; may be repeated
     #[arg(long, value_name = "ACCOUNT")]
     also_to: Vec<String>,
@@ -75,20 +82,45 @@ pub(super) async fn send_messages(arguments: Arguments, invocation: &Invocation)
     let contents = match (&arguments.text, &arguments.file) {
         (Some(text), _) => stream::iter([Ok(text.clone().into())]).boxed(),
         (_, Some(path)) => stream::iter([read_file(path)]).boxed(),
-        _ => read_stdin_lines(),
+        _ if arguments.lines => read_stdin_lines(),
+        _ => stream::iter([Ok(Bytes::new())]).boxed(),
     };
     if arguments.ephemeral {
         return send_ephemerals(invocation, client, &recipients, contents).await;
     }
+    let template = Draft {
+        lifetime: arguments.lifetime,
+        is_silent: arguments.silent,
+        attachments: upload_files(invocation, client, &arguments.attach, &arguments.key).await?,
+        ..Draft::new(client.account(), Bytes::new())
+    };
     let (sender, mut receiver) = mpsc::channel(MAX_UNREPORTED_MESSAGES);
     // An input error is returned after the results of the messages before it.
     let enqueue = async {
-        Ok(enqueue_contents(invocation, client, &arguments, &recipients, contents, sender).await)
+        Ok(enqueue_contents(
+            invocation,
+            client,
+            &arguments,
+            &template,
+            &recipients,
+            contents,
+            sender,
+        )
+        .await)
     };
     let report = async {
         let mut outcome: Result<()> = Ok(());
         while let Some((recipient, outgoing)) = receiver.recv().await {
-            match report_result(invocation, client, recipient, outgoing, arguments.wait).await {
+            match report_result(
+                invocation,
+                client,
+                recipient,
+                outgoing,
+                &template.attachments,
+                arguments.wait,
+            )
+            .await
+            {
                 Err(error) if matches!(error.downcast_ref(), Some(Error::Refused(_))) => {
                     invocation.output.print_error(&convert_error(error));
                     outcome = Err(ReportedError.into());
@@ -123,6 +155,7 @@ async fn enqueue_contents(
     invocation: &Invocation,
     client: &Client,
     arguments: &Arguments,
+    template: &Draft,
     recipients: &[ConversationId],
     contents: BoxStream<'static, Result<Bytes>>,
     sender: mpsc::Sender<(ConversationId, Outgoing)>,
@@ -135,14 +168,13 @@ async fn enqueue_contents(
             drafts.extend(recipients.iter().map(|&recipient| Draft {
                 recipient: recipient.to_address(),
                 content: content.clone(),
-                lifetime: arguments.lifetime,
-                is_silent: arguments.silent,
                 idempotency_key: match &arguments.key {
                     Some(key) if arguments.lines || recipients.len() > 1 => {
                         Some(format!("{key}/{recipient}/{line_index}"))
                     }
                     key => key.clone(),
                 },
+                ..template.clone()
             }));
             Ok(())
         });
@@ -160,6 +192,7 @@ async fn report_result(
     client: &Client,
     recipient: ConversationId,
     outgoing: Outgoing,
+    attachments: &[Attachment],
     wait: bool,
 ) -> Result<()> {
     let goal = "the recipient's keys and the home's answer (the message stays in the outbox, and a later command sends it)";
@@ -172,6 +205,7 @@ async fn report_result(
     let status = *outcome.as_ref().unwrap_or(&saved.status);
     StatusLine::new(saved.key, Some(recipient), status)
         .with_id(saved.id)
+        .with_attachments(attachments)
         .print_status(invocation)?;
     outcome.map(drop)
 }

@@ -2,7 +2,9 @@
 
 use anyhow::Result;
 use serde::Serialize;
-use vireo_client::{ConversationId, ExpiryReason, MessageId, MessageKey, MessageStatus};
+use vireo_client::{
+    Attachment, ConversationId, ExpiryReason, MessageId, MessageKey, MessageStatus,
+};
 
 use super::Invocation;
 
@@ -29,6 +31,8 @@ pub(super) struct StatusLine {
     recipient: Option<ConversationId>,
     #[serde(skip_serializing_if = "Option::is_none")]
     message_id: Option<MessageId>,
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    attachments: Vec<serde_json::Value>,
 }
 
 impl StatusLine {
@@ -44,11 +48,18 @@ impl StatusLine {
             MessageStatus::Expired(reason) => ("expired", Some(reason)),
             MessageStatus::Unknown => ("unknown", None),
         };
-        Self { message_key, status, reason, recipient, message_id: None }
+        Self { message_key, status, reason, recipient, message_id: None, attachments: Vec::new() }
     }
 
     pub fn with_id(self, id: MessageId) -> Self {
         Self { message_id: Some(id), ..self }
+    }
+
+    pub fn with_attachments(self, attachments: &[Attachment]) -> Self {
+        Self {
+            attachments: attachments.iter().map(super::attachment::convert_to_json).collect(),
+            ..self
+        }
     }
 
     pub fn print_status(&self, invocation: &Invocation) -> Result<()> {

@@ -6,14 +6,15 @@ use std::time::{Duration, UNIX_EPOCH};
 
 use anyhow::Result;
 use base64::prelude::{BASE64_STANDARD, Engine};
-use bytes::Bytes;
 use serde_json::{Value, json};
 use vireo_client::{
-    AccountId, Client, ConversationId, Cursor, Entry, EntryKind, EphemeralMessage, Error,
-    GroupChange, GroupChangeKind, GroupId, MessageId, SentMessage, Timestamp,
+    AccountId, Client, ConversationId, ConversationMessage, Cursor, Entry, EntryKind,
+    EphemeralMessage, Error, GroupChange, GroupChangeKind, GroupId, MessageId, SentMessage,
+    Timestamp,
 };
 
 use super::Invocation;
+use super::attachment::{add_attachments_field, describe_attachments};
 use super::contact::Contacts;
 use super::status::describe_expiry;
 
@@ -100,7 +101,7 @@ async fn print_ephemerals(
 }
 
 /// The current content of the messages in `Sent` entries, except the deleted ones.
-pub(super) type SentContents = HashMap<MessageId, Bytes>;
+pub(super) type SentContents = HashMap<MessageId, ConversationMessage>;
 
 pub(super) async fn read_sent_contents(client: &Client, entries: &[Entry]) -> Result<SentContents> {
     let mut ids = Vec::new();
@@ -110,7 +111,7 @@ pub(super) async fn read_sent_contents(client: &Client, entries: &[Entry]) -> Re
         }
     }
     let messages = if ids.is_empty() { Vec::new() } else { client.read_messages(ids).await? };
-    Ok(messages.into_iter().flatten().map(|message| (message.id, message.content)).collect())
+    Ok(messages.into_iter().flatten().map(|message| (message.id, message)).collect())
 }
 
 async fn print_entries(
@@ -156,8 +157,9 @@ fn format_entry(contacts: &Contacts, sent: &SentContents, entry: &Entry) -> impl
 
 pub(super) fn describe_entry(contacts: &Contacts, sent: &SentContents, entry: &Entry) -> String {
     match &entry.kind {
-        EntryKind::Message { sender, content, group, .. } => {
-            format!("{}: {}", format_sender(contacts, *sender, *group), describe_content(content))
+        EntryKind::Message { sender, content, group, attachments, .. } => {
+            let sender = format_sender(contacts, *sender, *group);
+            format!("{sender}: {}{}", describe_content(content), describe_attachments(attachments))
         }
         EntryKind::Expired { recipient, key, reason } => {
             let recipient = contacts.format_account(*recipient);
@@ -206,8 +208,9 @@ pub(super) fn describe_entry(contacts: &Contacts, sent: &SentContents, entry: &E
         }
         EntryKind::Sent { messages, .. } => {
             let lines = messages.iter().map(|SentMessage { id, recipient, is_edit, .. }| {
-                let content =
-                    sent.get(id).map_or("(deleted)".to_owned(), |bytes| describe_content(bytes));
+                let content = sent.get(id).map_or("(deleted)".to_owned(), |message| {
+                    describe_content(&message.content) + &describe_attachments(&message.attachments)
+                });
                 let action = if *is_edit { "edited a message to" } else { "sent to" };
                 format!(
                     "* another device {action} {}: {content}",
@@ -256,6 +259,10 @@ pub(super) fn describe_entry(contacts: &Contacts, sent: &SentContents, entry: &E
                 contacts.format_account(*sender)
             )
         }
+        EntryKind::AttachmentUnavailable { recipient, attachment } => format!(
+            "* {} cannot download an attachment; run `vireo attachment restore {attachment} --file FILE`",
+            contacts.format_account(*recipient)
+        ),
         EntryKind::Control => "* control message between devices".to_owned(),
     }
 }
@@ -287,10 +294,21 @@ fn add_group_field(value: &mut Value, group: Option<GroupId>) {
 
 pub(super) fn convert_to_json(sent: &SentContents, entry: &Entry) -> Value {
     let mut value = match &entry.kind {
-        EntryKind::Message { sender, device, key, content, id, expires_at, is_silent, group } => {
+        EntryKind::Message {
+            sender,
+            device,
+            key,
+            content,
+            id,
+            expires_at,
+            is_silent,
+            group,
+            attachments,
+        } => {
             let mut value = json!({ "kind": "message", "sender": sender, "device": device, "message_key": key, "message_id": id });
             add_group_field(&mut value, *group);
             add_attribute_fields(&mut value, *expires_at, *is_silent);
+            add_attachments_field(&mut value, attachments);
             add_content_field(&mut value, content);
             value
         }
@@ -329,7 +347,10 @@ pub(super) fn convert_to_json(sent: &SentContents, entry: &Entry) -> Value {
         EntryKind::Sent { device, messages } => {
             let messages = messages.iter().map(|SentMessage { id, recipient, key, is_edit }| {
                 let mut value = json!({ "message_id": id, "recipient": recipient, "message_key": key, "is_edit": is_edit });
-                sent.get(id).into_iter().for_each(|content| add_content_field(&mut value, content));
+                if let Some(message) = sent.get(id) {
+                    add_content_field(&mut value, &message.content);
+                    add_attachments_field(&mut value, &message.attachments);
+                }
                 value
             });
             json!({ "kind": "sent", "device": device, "messages": Vec::from_iter(messages) })
@@ -361,6 +382,9 @@ pub(super) fn convert_to_json(sent: &SentContents, entry: &Entry) -> Value {
         }
         EntryKind::AddressConflict { address, pinned, claimant } => {
             json!({ "kind": "address_conflict", "address": address, "pinned": pinned, "claimant": claimant })
+        }
+        EntryKind::AttachmentUnavailable { recipient, attachment } => {
+            json!({ "kind": "attachment_unavailable", "recipient": recipient, "attachment": attachment })
         }
         EntryKind::Control => json!({ "kind": "control" }),
     };

@@ -45,6 +45,7 @@ impl AccountTransaction<'_> {
         let (account, error) = (self.id(), self.create_erased_error());
         self.transaction.outputs.push(Output::CloseSessions { account, device: None, error });
         self.start_purge();
+        self.start_sweep();
     }
 
     /// Arms the `Purge` timer if the account has messages to withdraw or content to delete.

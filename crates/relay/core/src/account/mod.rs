@@ -1,5 +1,6 @@
 //! A hosted account: whether this relay serves it, and its entry, header and counters.
 
+mod attachments;
 mod cache;
 mod cached_table;
 mod collect;
@@ -17,6 +18,7 @@ use std::fmt::Debug;
 
 use vireo_protocol::{AccountId, ApiError, CommittedRoute, DeviceId, ErrorCode};
 
+pub(crate) use self::attachments::handle_chunk_query;
 pub(crate) use self::cache::{AccountCache, CachedCopy};
 pub(crate) use self::devices::validate_devices;
 pub(crate) use self::prekeys::handle_key_query;

@@ -7,6 +7,7 @@ use vireo_state::ReadError;
 
 use super::{AccountTransaction, HostingState, create_moving_error, create_unauthorized_error};
 use crate::lookup::Purpose;
+use crate::placement::Transfers;
 use crate::sender::Scheduler;
 use crate::transaction::Transaction;
 use crate::{RequestId, Result};
@@ -43,6 +44,7 @@ pub(crate) type RequestResult = Result<AccountResponse, RequestError>;
 pub(crate) fn handle_request(
     transaction: &mut Transaction<'_>,
     scheduler: &mut Scheduler,
+    transfers: &Transfers,
     request_id: RequestId,
     account: AccountId,
     device: DeviceId,
@@ -95,6 +97,9 @@ pub(crate) fn handle_request(
             }
             AccountRequest::GetSettings(query) => account.read_settings(query),
             AccountRequest::CloseAccount => account.close_account(),
+            AccountRequest::Attachment(ref request) => {
+                account.handle_attachment_request(request, transfers.is_exporting(account.storage))
+            }
         }
     })
 }

@@ -173,6 +173,7 @@ impl AccountTransaction<'_> {
     /// A closed account still resolves its saved messages, and its devices can read to the end.
     pub(super) fn close_account(&mut self) -> RequestResult {
         self.header.is_closed = true;
+        self.start_sweep();
         self.record_closure_time();
         Ok(AccountResponse::Done)
     }

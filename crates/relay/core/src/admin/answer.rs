@@ -219,6 +219,7 @@ impl QueryHandler<'_> {
                 .hosting
                 .and_then(|hosting| self.transfers.get_fence_destination(hosting.storage)),
             timeline_bytes: header.timeline_bytes,
+            attachment_bytes: header.get_attachment_bytes(),
             pending_message_count: header.outbox_count,
             flow_record_count: header.flow_record_count,
             standby_routes,
@@ -245,6 +246,7 @@ impl QueryHandler<'_> {
             route: None,
             progress: None,
             timeline_bytes: 0,
+            attachment_bytes: 0,
             pending_message_count: 0,
             flow_record_count: 0,
             standby_routes: Vec::new(),

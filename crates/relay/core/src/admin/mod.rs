@@ -224,6 +224,9 @@ pub struct AccountSummary {
     pub fence_destination: Option<RelayId>,
     /// The size of its retained timeline entries.
     pub timeline_bytes: u64,
+    /// The size of its attachments.
+    #[serde(default)]
+    pub attachment_bytes: u64,
     /// The number of its unresolved messages.
     pub pending_message_count: u64,
     /// The number of its flow records.

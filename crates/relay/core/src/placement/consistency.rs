@@ -9,6 +9,7 @@ use std::num::Wrapping;
 
 use bytes::Bytes;
 use strum::VariantArray;
+use vireo_protocol::attachment::StoredAttachment;
 use vireo_protocol::{AccountId, Digest, MessageKey};
 use vireo_state::ScanLimit;
 
@@ -35,6 +36,9 @@ pub(super) struct RowSummary {
     flow_balance: Sum,
     /// The number of flows with an outbox row outside `resolved_through + 1..=last_key`.
     out_of_range_flow_count: Sum,
+    attachment_bytes: Sum,
+    /// The sum, over all attachments, of the id's hash times its listed chunks minus its chunk rows.
+    chunk_balance: Sum,
 }
 
 type Sum = Wrapping<i128>;
@@ -70,6 +74,11 @@ impl RowSummary {
             && self.row_counts[Table::OutgoingFlows as usize].0 != 0
         {
             Some("the account has an outgoing flow, but the header has no highest_key".to_owned())
+        } else if self.attachment_bytes.0 != header.get_attachment_bytes().into() {
+            let (byte_count, expected) = (self.attachment_bytes.0, header.get_attachment_bytes());
+            Some(format!("the attachments have {byte_count} bytes; the header counts {expected}"))
+        } else if self.chunk_balance.0 != 0 {
+            Some("the stored_chunks of an attachment differ from its chunk rows".to_owned())
         } else if self.flow_balance.0 != 0 {
             Some("the pending_count of a flow differs from its number of outbox rows".to_owned())
         } else {
@@ -95,9 +104,17 @@ impl RowSummary {
             }
             Table::OutgoingFlows => {
                 let pending_count = decode_row::<OutgoingFlow>(value)?.pending_count;
-                self.flow_balance += sign * self.hash_flow(key)? * Wrapping(pending_count.into());
+                self.flow_balance +=
+                    sign * self.hash_prefix::<64>(key)? * Wrapping(pending_count.into());
             }
-            Table::Outbox => self.flow_balance -= sign * self.hash_flow(key)?,
+            Table::Outbox => self.flow_balance -= sign * self.hash_prefix::<64>(key)?,
+            Table::Attachments => {
+                let attachment = decode_row::<StoredAttachment>(value)?;
+                let chunk_count = Wrapping(attachment.count_stored_chunks().into());
+                self.attachment_bytes += sign * Wrapping(attachment.get_quota_bytes().into());
+                self.chunk_balance += sign * self.hash_prefix::<16>(key)? * chunk_count;
+            }
+            Table::AttachmentChunks => self.chunk_balance -= sign * self.hash_prefix::<16>(key)?,
             Table::Timeline => {
                 let position = parse_position(key);
                 self.highest_position = self.highest_position.max(position);
@@ -108,9 +125,9 @@ impl RowSummary {
         Ok(())
     }
 
-    /// Hashes the recipient and the device with which `key` starts.
-    fn hash_flow(&self, key: &[u8]) -> Result<Sum> {
-        let digest = Digest::compute(&[&self.hash_seed.to_le_bytes(), &parse_field::<64>(key, 0)?]);
+    /// Hashes the first `N` bytes of `key`, which name its flow or its attachment.
+    fn hash_prefix<const N: usize>(&self, key: &[u8]) -> Result<Sum> {
+        let digest = Digest::compute(&[&self.hash_seed.to_le_bytes(), &parse_field::<N>(key, 0)?]);
         Ok(Wrapping(i128::from_le_bytes(parse_field(&digest.0, 0)?)))
     }
 }

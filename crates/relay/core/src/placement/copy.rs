@@ -88,6 +88,7 @@ impl PlacementHandler<'_> {
                 account.arm_timer(TimerKind::Resume, account.transaction.runtime.now);
             }
             account.start_purge();
+            account.start_sweep();
             Ok(())
         })
     }
@@ -103,6 +104,10 @@ impl PlacementHandler<'_> {
         let outbox_count = self.transaction.with_account(hosting, |account| {
             for kind in TimerKind::ACCOUNT_KINDS {
                 account.cancel_timer(kind);
+            }
+            match is_moved {
+                true => account.cancel_sweep(),
+                false => account.start_sweep(),
             }
             Ok(account.header.outbox_count)
         })?;

@@ -11,10 +11,10 @@ use bytes::Bytes;
 use vireo_protocol::{
     AccountId, Chunk, Digest, Pull, PullResult, RegisterOperation, RelayId, Release, Row, Version3,
 };
+use vireo_reliability::ChunkWindow;
 use vireo_state::{ReadError, ScanLimit};
 
 use super::PlacementHandler;
-use super::chunk_delays::ChunkDelays;
 use super::rows::{TRANSFERRED_TABLES, find_invalid_envelope, get_row_kind};
 use crate::account::AccountTransaction;
 use crate::damage::{UnreadableRow, ignore_damage};
@@ -38,7 +38,7 @@ pub(super) struct Export {
     next_chunks: VecDeque<Arc<Chunk>>,
     /// How many of the first `next_chunks` are on their way.
     pushed_count: usize,
-    delays: ChunkDelays,
+    delays: ChunkWindow,
     /// The size of the account at the start.
     initial_bytes: u64,
     /// The last key that the scan has sent, or none once it has sent every table.
@@ -64,7 +64,7 @@ impl Export {
             chunk: None,
             next_chunks: VecDeque::new(),
             pushed_count: 0,
-            delays: ChunkDelays::default(),
+            delays: ChunkWindow::default(),
             initial_bytes: 0,
             cursor: Some(Bytes::new()),
             dirty_keys: Arc::default(),
@@ -309,6 +309,14 @@ impl PlacementHandler<'_> {
         let (rows, header) = self.transaction.with_account(hosting, |account| {
             Ok((account.read_changed_rows(&mut export), account.header.clone()))
         })?;
+        if export.protocol_version < 4 && header.get_attachment_usage().is_some() {
+            self.record_export_failure(format!(
+                "the account has attachments, so it can move only to a relay of protocol version 4, \
+                 and {} has version 3",
+                export.pull.route.home
+            ));
+            return Ok(None);
+        }
         let mut rows = match rows {
             Ok(rows) => rows,
             Err(row) => return self.handle_export_error(hosting, row).map(|()| None),
@@ -338,8 +346,10 @@ impl PlacementHandler<'_> {
                 digest: export.digest,
             })
         });
-        let estimated_bytes =
-            header.timeline_bytes + header.outbox_bytes + header.flow_record_count * FLOW_ROW_BYTES;
+        let estimated_bytes = header.timeline_bytes
+            + header.outbox_bytes
+            + header.get_attachment_bytes()
+            + header.flow_record_count * FLOW_ROW_BYTES;
         if export.pull.chunk_index == 0 {
             export.initial_bytes = estimated_bytes;
         }
@@ -447,6 +457,11 @@ impl AccountTransaction<'_> {
         let prefix = self.storage.table_prefix::<()>(table);
         Ok(match (table, count_rows(&self.header, table)) {
             (Table::Timeline, _) => self.scan_timeline(after, limit)?,
+            (Table::Attachments | Table::AttachmentChunks, _)
+                if self.header.get_attachment_usage().is_none() =>
+            {
+                Page::new(Vec::new(), limit)
+            }
             // The index may be incomplete, so its damage prevents no move.
             (Table::MessageIndex, _) => {
                 ignore_damage(self.transaction.scan_prefix(&prefix, after, limit))?

@@ -1,6 +1,5 @@
 //! Registration, moves and recovery: everything that changes which relay is an account's home.
 
-mod chunk_delays;
 mod consistency;
 mod copy;
 mod deferred_claim;

@@ -113,7 +113,8 @@ impl PlacementHandler<'_> {
             if let Some(header) =
                 ignore_damage(self.transaction.read_row(&storage.header_key()))?.flatten()
             {
-                byte_count += header.timeline_bytes + header.outbox_bytes;
+                byte_count +=
+                    header.timeline_bytes + header.outbox_bytes + header.get_attachment_bytes();
             }
         }
         let account = self.account;

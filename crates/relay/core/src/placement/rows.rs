@@ -3,6 +3,7 @@
 
 use bytes::Bytes;
 use serde::de::DeserializeOwned;
+use vireo_protocol::attachment::{CHUNK_BYTES, CHUNK_TAG_BYTES, StoredAttachment};
 use vireo_protocol::limits::MAX_ACTIVE_DEVICES;
 use vireo_protocol::{
     AccountId, Blob, BlockChange, DeviceId, DeviceList, Envelope, Event, MessageKey, PeerMessage,
@@ -148,6 +149,12 @@ fn validate_row(route: &Route, row: &Row) -> Option<Table> {
         RowKind::FlowRecords => (64, is_decodable::<FlowRecord>(row)),
         RowKind::MessageIndex => (80, is_decodable::<IndexedMessage>(row)),
         RowKind::Outbox => (80, check_value(row, |value| is_valid_outbox_row(account, key, value))),
+        RowKind::Attachments => {
+            (16, check_value(row, |value: StoredAttachment| key == value.id.0 && value.is_valid()))
+        }
+        RowKind::AttachmentChunks => {
+            (20, check_value(row, |chunk: Blob| chunk.len() <= CHUNK_BYTES + CHUNK_TAG_BYTES))
+        }
         RowKind::Timeline => {
             (8, check_value(row, |value| is_valid_timeline_row(route, key, value)))
         }
@@ -191,6 +198,7 @@ fn is_valid_header(header: Header) -> bool {
         header.outbox_bytes,
         header.flow_record_count,
         header.blocked_sender_count,
+        header.get_attachment_bytes(),
     ];
     header.trimmed_position <= header.last_position
         && counters.iter().all(|counter| *counter <= MAX_COUNTER)
@@ -240,7 +248,7 @@ fn check_value<T: DeserializeOwned>(row: &Row, is_valid: impl FnOnce(T) -> bool)
 }
 
 /// The table that stores each kind of row, in key order.
-pub(super) const TRANSFERRED_TABLES: [(RowKind, Table); 16] = [
+pub(super) const TRANSFERRED_TABLES: [(RowKind, Table); 18] = [
     (RowKind::Header, Table::Header),
     (RowKind::Devices, Table::Devices),
     (RowKind::StandbyRoutes, Table::StandbyRoutes),
@@ -257,6 +265,8 @@ pub(super) const TRANSFERRED_TABLES: [(RowKind, Table); 16] = [
     (RowKind::StandbyPolicy, Table::StandbyPolicy),
     (RowKind::MessageIndex, Table::MessageIndex),
     (RowKind::BlockChanges, Table::BlockChanges),
+    (RowKind::Attachments, Table::Attachments),
+    (RowKind::AttachmentChunks, Table::AttachmentChunks),
 ];
 /// A chunk has a row at most once from the scan and once as a changed row.
 const MAX_ROW_COPIES_PER_CHUNK: usize = 2;

@@ -69,6 +69,7 @@ impl<C> InputQueue<C> {
             | Input::Place { .. }
             | Input::MoveOrRecover { .. }
             | Input::CheckEphemeral { .. }
+            | Input::GetChunk { .. }
             | Input::GetKeys { .. } => {
                 return self.requests.push_request(input, completion, now);
             }

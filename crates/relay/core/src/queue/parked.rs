@@ -37,7 +37,8 @@ impl<C> ParkedInputs<C> {
         if !is_blocked && handle(&input).is_ok() {
             return Some(completion);
         }
-        self.accounts.extend(input.account());
+        // A chunk may wait for a restore, which must not delay its owner's messages.
+        self.accounts.extend(input.account().filter(|_| !matches!(*input, Input::GetChunk { .. })));
         self.has_control_input |= is_control_input(&input);
         self.inputs.push((input, completion));
         None

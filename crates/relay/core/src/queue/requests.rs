@@ -7,6 +7,7 @@ use std::collections::VecDeque;
 use std::collections::hash_map::Entry;
 use std::time::Duration;
 
+use vireo_protocol::attachment::AttachmentRequest;
 use vireo_protocol::{AccountId, AccountRequest, DeviceId, MessageKey, encode};
 
 use super::admission::{Admission, QueueState};
@@ -214,6 +215,10 @@ fn get_request_bytes(input: &Input) -> usize {
             submit.count_expanded_bytes()
         }
         Input::Request { request: AccountRequest::Acknowledge(_), .. } => 0,
+        Input::Request {
+            request: AccountRequest::Attachment(AttachmentRequest::PutChunk { ciphertext, .. }),
+            ..
+        } => ciphertext.len(),
         Input::Request { request, .. } => encode(request).len(),
         Input::Place { placement, settings, .. } => encode(&(placement, settings)).len(),
         Input::MoveOrRecover { request, .. } => encode(request).len(),

@@ -7,6 +7,7 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use vireo_core::{LinkState, TrafficClass};
+use vireo_protocol::attachment::ChunkQuery;
 use vireo_protocol::{
     ApiError, DeviceId, EncryptedTagKey, Ephemeral, FlowOperation, KeyBundle, KeyQuery, LinkFrame,
     OfferRefusal, PeerMessage, Receipt, RelayId, Signed,
@@ -81,6 +82,10 @@ pub enum Incoming {
     TagKeyRequest(u64, DeviceId),
     /// The answer to a `TagKeyRequest` frame.
     TagKeyResponse(u64, Option<EncryptedTagKey>),
+    /// Answer it with a `ChunkResponse` frame.
+    ChunkRequest(u64, ChunkQuery),
+    /// The answer to a `ChunkRequest` frame.
+    ChunkResponse(u64, Result<vireo_protocol::Blob, ApiError>),
     /// Why the peer has refused an offered account.
     OfferRefused(OfferRefusal),
     /// A receipt that the peer got from this relay earlier. It exposes a rollback.
@@ -170,7 +175,7 @@ impl Link {
         if is_request(&frame) {
             connection.liveness.record_request(now);
         }
-        if is_pull(&frame) {
+        if is_pull(&frame) || matches!(frame, LinkFrame::ChunkRequest(..)) {
             connection.liveness.expect_large_frame();
         }
         connection.liveness.record_traffic(now, byte_count);
@@ -262,6 +267,12 @@ impl Link {
             }
             LinkFrame::TagKeyResponse(id, key) => {
                 return Ok(Some(Incoming::TagKeyResponse(id, key)));
+            }
+            LinkFrame::ChunkRequest(id, query) => {
+                return Ok(Some(Incoming::ChunkRequest(id, query)));
+            }
+            LinkFrame::ChunkResponse(id, chunk) => {
+                return Ok(Some(Incoming::ChunkResponse(id, chunk)));
             }
             LinkFrame::Ephemeral(message) => return Ok(Some(Incoming::Ephemeral(message))),
             LinkFrame::OfferRefused(cause) => return Ok(Some(Incoming::OfferRefused(cause))),
@@ -370,6 +381,7 @@ fn is_request(frame: &LinkFrame) -> bool {
         LinkFrame::Message(
             PeerMessage::Retire { .. } | PeerMessage::Pull(_) | PeerMessage::OfferMove { .. },
         )
+        | LinkFrame::ChunkRequest(..)
         | LinkFrame::KeyRequest(..) => true,
         _ => false,
     }

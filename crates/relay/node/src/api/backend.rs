@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use futures_util::future::BoxFuture;
+use vireo_protocol::attachment::ChunkQuery;
 use vireo_protocol::{
     AccountId, AccountRequest, AddressBinding, AddressClaim, ApiError, DeviceId, EncryptedTagKey,
     Ephemeral, FleetRecord, InitialSettings, KeyBundle, KeyQuery, MoveOrRecover, Placement,
@@ -70,6 +71,13 @@ pub trait Backend: Send + Sync + 'static {
 
     /// Gets an account's keys from its home.
     fn get_keys(&self, query: KeyQuery) -> BoxFuture<'_, Result<KeyBundle, ApiError>>;
+
+    /// Gets a chunk from its owner's home for a device of `reader`. Without one, it asks no other relay.
+    fn get_chunk(
+        &self,
+        query: ChunkQuery,
+        reader: Option<AccountId>,
+    ) -> BoxFuture<'_, Result<vireo_protocol::Blob, ApiError>>;
 
     /// Returns the home of `account`, if its route is cached.
     fn get_cached_home(&self, account: AccountId) -> Option<RelayId>;

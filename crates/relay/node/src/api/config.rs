@@ -191,6 +191,8 @@ pub struct RateLimitConfig {
     pub account_requests_per_second: NonZeroU32,
     /// Key queries of one account, which consume the prekeys of others.
     pub account_key_queries_per_second: NonZeroU32,
+    /// The chunks of 64 KiB that one account downloads, and those of its attachments that all others download.
+    pub account_chunks_per_second: NonZeroU32,
     /// Logins and requests without a login, of one IPv4 address or IPv6 /64 prefix.
     pub address_requests_per_second: NonZeroU32,
     /// Open connections of one such address. Behind a reverse proxy, the proxy must limit them.
@@ -221,6 +223,7 @@ impl Default for RateLimitConfig {
                 device_requests_per_second: NonZeroU32::new(10_000).unwrap(),
                 account_requests_per_second: NonZeroU32::new(20_000).unwrap(),
                 account_key_queries_per_second: NonZeroU32::new(500).unwrap(),
+                account_chunks_per_second: NonZeroU32::new(4000).unwrap(),
                 address_requests_per_second: NonZeroU32::new(500).unwrap(),
                 address_connections: NonZeroU32::new(2000).unwrap(),
                 address_registrations_per_hour: None,

@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use futures_util::future::BoxFuture;
 use tokio::time::timeout;
+use vireo_protocol::attachment::{AttachmentRequest, CHUNK_BYTES};
 use vireo_protocol::limits::{MAX_FRAME_BYTES, MAX_PAGE_ENTRIES};
 use vireo_protocol::{
     AccountRequest, AccountResponse, ApiError, ClientFrame, ErrorCode, Login,
@@ -221,6 +222,10 @@ impl Dispatcher {
             Request::GetKeys(_) | Request::ClaimAddress(_) => {
                 rate_limits.check_key_query(self.get_caller()?)?
             }
+            // A device whose login has failed must get that error, and not be taken for a direct download.
+            Request::GetChunk(_) if !matches!(self.login, LoginState::Anonymous) => {
+                rate_limits.check_download(self.get_caller()?)?
+            }
             Request::GetTagKey { relay, .. }
                 if relay != self.service.relay || self.get_caller().is_ok() =>
             {
@@ -359,6 +364,12 @@ async fn run_relay_request(
         Request::ClaimAddress(claim) => {
             Response::Address(Box::new(service.claim_address(caller?, claim).await?))
         }
+        Request::GetChunk(query) => {
+            let reader = caller.ok().map(|caller| caller.account);
+            Response::Account(AccountResponse::Chunk(
+                service.backend.get_chunk(query, reader).await?,
+            ))
+        }
         Request::GetTime => Response::Time(service.backend.get_info()?.time),
         Request::Login(_)
         | Request::PresentReceipt(_)
@@ -381,6 +392,8 @@ fn estimate_response_bytes(request: &Request) -> usize {
         Request::GetKeys(_) | Request::GetRelay(_) | Request::GetFleet => 16 * 1024,
         Request::ForwardToDirectory(_) => MAX_FRAME_BYTES,
         Request::GetTagKey { .. } | Request::ClaimAddress(_) => 4096,
+        Request::GetChunk(_) => CHUNK_BYTES,
+        Request::Account(AccountRequest::Attachment(AttachmentRequest::List(_))) => 200 * 1024,
         _ => 256,
     }
 }

@@ -27,6 +27,10 @@ pub(crate) struct RateLimits {
     counted_registrations: Cache<(IpAddr, AccountId), ()>,
     reports: Limit<AccountId>,
     address_lookups: Limit<IpAddr>,
+    /// Chunks, by the account that downloads them.
+    downloads: Limit<AccountId>,
+    /// Chunks, by their owner.
+    chunk_reads: Limit<AccountId>,
 }
 
 impl RateLimits {
@@ -41,6 +45,8 @@ impl RateLimits {
             counted_registrations: Cache::new(MAX_COUNTED_REGISTRATIONS),
             reports: Limit::default(),
             address_lookups: Limit::default(),
+            downloads: Limit::default(),
+            chunk_reads: Limit::default(),
         };
         limits.set_config(config);
         limits
@@ -58,6 +64,8 @@ impl RateLimits {
         self.registrations.set_rate(per_hour(config.address_registrations_per_hour));
         self.address_lookups.set_rate(per_second(ADDRESS_LOOKUPS_PER_SECOND));
         self.reports.set_rate(per_hour(NonZeroU32::new(MAX_REPORTS_PER_HOUR)));
+        self.downloads.set_rate(per_second(config.account_chunks_per_second));
+        self.chunk_reads.set_rate(per_second(config.account_chunks_per_second));
     }
 
     /// Counts each account once, because its device repeats the request until that is complete.
@@ -92,6 +100,14 @@ impl RateLimits {
 
     pub(crate) fn check_report(&self, caller: Caller) -> Result<(), ApiError> {
         self.reports.check_key(&caller.account, "reports of this account")
+    }
+
+    pub(crate) fn check_download(&self, caller: Caller) -> Result<(), ApiError> {
+        self.downloads.check_key(&caller.account, "chunks that this account downloads")
+    }
+
+    pub(crate) fn check_chunk_read(&self, owner: AccountId) -> Result<(), ApiError> {
+        self.chunk_reads.check_key(&owner, "downloads of the chunks of this attachment's owner")
     }
 
     pub(crate) fn check_request(&self, caller: Caller) -> Result<(), ApiError> {
@@ -132,6 +148,8 @@ impl RateLimits {
         self.registrations.remove_idle_keys();
         self.address_lookups.remove_idle_keys();
         self.reports.remove_idle_keys();
+        self.downloads.remove_idle_keys();
+        self.chunk_reads.remove_idle_keys();
     }
 }
 

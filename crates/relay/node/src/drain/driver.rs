@@ -82,6 +82,7 @@ impl Driver {
             && let Some(relays) = self.survey.rank_relays(host, relays, successors, now)
         {
             self.destinations.set_open_relays(relays, now);
+            self.destinations.set_versions(|relay| self.survey.is_version_3(relay));
             let offers = self.collect_offers(now).into_iter();
             join_all(offers.map(|(index, Assignment { account, destination })| {
                 query_accounts(host, index, AdminQuery::OfferMove { account, destination })

@@ -28,6 +28,10 @@ impl Survey {
         Self { entries: HashMap::new(), queries: JoinSet::new(), started_at: None }
     }
 
+    pub fn is_version_3(&self, relay: RelayId) -> bool {
+        self.entries.get(&relay).is_some_and(|entry| entry.tier == Some(Tier::Unknown))
+    }
+
     /// Returns the tier of each of `relays`, or none while a better one may be about to answer.
     pub fn rank_relays(
         &mut self,

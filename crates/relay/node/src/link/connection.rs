@@ -169,6 +169,15 @@ impl Connection {
                 let result = key.ok_or_else(super::keys::create_invalid_device_error);
                 self.peer.tag_key_requests.complete_request(request_id, result)
             }
+            Incoming::ChunkRequest(id, query) => leader.answer_chunk_request(
+                peer,
+                id,
+                query,
+                self.acquire_permit(0, TAG_KEY_TASK_BYTES),
+            ),
+            Incoming::ChunkResponse(id, result) => {
+                self.peer.chunk_requests.complete_request(id, result)
+            }
             Incoming::KeyResponse(request_id, result) => {
                 self.peer.key_requests.complete_request(request_id, result)
             }

@@ -22,9 +22,22 @@ use super::peer::Peer;
 use crate::{Leader, Relay};
 
 impl Leader {
-    /// Asks the account's home, and follows redirects that raise the route version.
     pub(crate) async fn get_keys(self: &Arc<Self>, query: KeyQuery) -> Result<KeyBundle, ApiError> {
-        let (relay, account) = (&self.relay, query.account);
+        let request_keys = |home| self.request_keys(home, query.clone());
+        let is_final = |code| matches!(code, ErrorCode::AccountClosed | ErrorCode::TooLarge);
+        self.ask_home(query.account, "its keys", request_keys, is_final).await
+    }
+
+    /// Asks the home of `account` for `subject`, and follows redirects that raise the route version.
+    /// `send_request` returns `None` if a relay does not answer. A refusal that is not final becomes `unavailable`.
+    pub(super) async fn ask_home<T, Answer: Future<Output = Option<Result<T, ApiError>>>>(
+        &self,
+        account: AccountId,
+        subject: &str,
+        send_request: impl Fn(RelayId) -> Answer,
+        is_final: impl Fn(ErrorCode) -> bool,
+    ) -> Result<T, ApiError> {
+        let relay = &self.relay;
         let mut route = self.resolve_route(account).await?;
         loop {
             relay.routes.update_route(route);
@@ -37,14 +50,9 @@ impl Leader {
             if relay.settings.blocklist.contains(&route.home) {
                 return Err(report_outage("is on this relay's blocklist"));
             }
-            let error = match self.request_keys(route.home, query.clone()).await {
+            let error = match send_request(route.home).await {
                 None => return Err(report_outage("does not answer")),
-                Some(Err(error))
-                    if error.code != ErrorCode::AccountClosed
-                        && error.code != ErrorCode::TooLarge =>
-                {
-                    error
-                }
+                Some(Err(error)) if !is_final(error.code) => error,
                 Some(result) => return result,
             };
             let newer_route =
@@ -53,7 +61,7 @@ impl Leader {
             else {
                 self.look_up_route(vireo_core::REFRESH_LOOKUP_ID, account);
                 let detail = format!(
-                    "{}, the home of {account}, did not provide its keys: {:?}",
+                    "{}, the home of {account}, did not provide {subject}: {:?}",
                     route.home, error.code
                 );
                 return Err(ApiError::new(ErrorCode::Unavailable, detail));
@@ -187,7 +195,7 @@ impl<T> KeyRequests<T> {
         self.requests.lock().drain().for_each(drop);
     }
 
-    async fn run_peer_request(
+    pub async fn run_peer_request(
         &self,
         peer: &Peer,
         send_request: impl FnOnce(u64),

@@ -2,6 +2,7 @@
 
 mod accept;
 mod channel;
+mod chunks;
 mod claim_delay;
 mod connection;
 mod dial;

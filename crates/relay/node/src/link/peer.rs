@@ -20,6 +20,7 @@ use super::read_limit::ReadLimits;
 use super::reader::Reader;
 use super::writer::WriteQueue;
 use crate::Leader;
+use crate::chunk_limiter::ChunkLimiter;
 use crate::latency::{Path, Trace};
 
 pub(crate) struct Peer {
@@ -27,6 +28,8 @@ pub(crate) struct Peer {
     pub(super) read_limits: ReadLimits,
     pub(super) key_requests: KeyRequests,
     pub(super) tag_key_requests: KeyRequests<vireo_protocol::EncryptedTagKey>,
+    pub(super) chunk_requests: KeyRequests<vireo_protocol::Blob>,
+    pub(super) chunk_limiter: ChunkLimiter,
     pub(super) claim_delay: Mutex<ClaimDelayQuery>,
     /// The origin of the link's clock.
     created_at: Instant,
@@ -60,6 +63,8 @@ impl Peer {
             read_limits: ReadLimits::new(std::time::Instant::now()),
             key_requests: KeyRequests::default(),
             tag_key_requests: KeyRequests::default(),
+            chunk_requests: KeyRequests::default(),
+            chunk_limiter: ChunkLimiter::default(),
             claim_delay: Mutex::default(),
             created_at: Instant::now(),
             driver: Mutex::new(Driver {
@@ -192,6 +197,7 @@ impl Peer {
             driver.last_error = Some(error);
             self.key_requests.fail_all();
             self.tag_key_requests.fail_all();
+            self.chunk_requests.fail_all();
         }
         self.execute_events(leader, &mut driver);
     }
@@ -247,6 +253,7 @@ impl Peer {
                     driver.connection = None;
                     self.key_requests.fail_all();
                     self.tag_key_requests.fail_all();
+                    self.chunk_requests.fail_all();
                     leader.broadcast_input(&Input::LinkChanged(id));
                 }
                 LinkEvent::Stalled(timeout) => {

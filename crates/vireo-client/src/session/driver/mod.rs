@@ -261,6 +261,12 @@ impl Driver {
                 }
             }
         } else if let Some(reply) = self.calls.take_reply(id) {
+            if let Ok(Response::Account(
+                AccountResponse::Chunk(_) | AccountResponse::Attachment(_),
+            )) = result
+            {
+                self.transfers = TransferOutcome::Completed;
+            }
             let _ = reply.send(result);
         } else if id == NOTIFICATION_REQUEST_ID {
             // A refused acknowledgement only delays collection until the next one.

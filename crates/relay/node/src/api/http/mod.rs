@@ -1,6 +1,7 @@
 //! The JSON API, and the OpenAPI document that is generated from its routes.
 
 mod account;
+mod attachments;
 pub mod extract;
 mod messages;
 pub(crate) mod problem;
@@ -40,6 +41,7 @@ pub(super) fn build_router(service: Arc<Service>) -> Router {
     public_routes
         .merge(account::build_routes())
         .merge(messages::build_routes())
+        .merge(attachments::build_routes())
         .fallback(refuse_path)
         .method_not_allowed_fallback(refuse_method)
         .layer((
@@ -77,6 +79,7 @@ fn build_document() -> Value {
         .merge(public::build_routes())
         .merge(account::build_routes())
         .merge(messages::build_routes())
+        .merge(attachments::build_routes())
         .into_openapi();
     let bearer = SecurityScheme::Http(Http::new(HttpAuthScheme::Bearer));
     document.components.get_or_insert_default().add_security_scheme("token", bearer);

@@ -34,6 +34,8 @@ pub enum Tier {
 pub(super) struct Destination {
     pub is_open: bool,
     pub tier: Tier,
+    /// Such a relay takes no account that has attachments.
+    pub is_version_3: bool,
     pub pending_count: usize,
     /// The moves that may be in progress beyond `MIN_MOVES_PER_DESTINATION`.
     extra_move_count: usize,
@@ -70,18 +72,30 @@ impl Destinations {
         self.0.retain(|_, destination| destination.is_open || destination.pending_count > 0);
     }
 
+    /// Records which relays have protocol version 3.
+    pub fn set_versions(&mut self, is_version_3: impl Fn(RelayId) -> bool) {
+        for (&relay, destination) in &mut self.0 {
+            destination.is_version_3 = is_version_3(relay);
+        }
+    }
+
     pub(super) fn get(&self, relay: RelayId) -> Destination {
         self.0.get(&relay).copied().unwrap_or_default()
     }
 
     /// Returns the open relay among the preferred `relays` that should get the next offer.
-    pub(super) fn choose_among(&self, relays: &[RelayId]) -> Option<(RelayId, Destination)> {
-        self.iter_open(relays).min_by_key(|(_, destination)| destination.get_order())
+    pub(super) fn choose_among(
+        &self,
+        relays: &[RelayId],
+        has_attachments: bool,
+    ) -> Option<(RelayId, Destination)> {
+        self.iter_open(relays, has_attachments)
+            .min_by_key(|(_, destination)| destination.get_order())
     }
 
     /// Returns the relay that should get the next offer of an account that prefers none.
-    pub(super) fn choose_among_all(&self) -> Option<(RelayId, Destination)> {
-        self.iter_open(self.0.keys()).min_by_key(|(_, destination)| {
+    pub(super) fn choose_among_all(&self, has_attachments: bool) -> Option<(RelayId, Destination)> {
+        self.iter_open(self.0.keys(), has_attachments).min_by_key(|(_, destination)| {
             let is_eligible = destination.is_awaited || !destination.is_refusing();
             let tier = is_eligible.then_some(destination.tier);
             (tier.is_none(), tier, destination.get_order())
@@ -91,9 +105,12 @@ impl Destinations {
     fn iter_open<'a>(
         &self,
         relays: impl IntoIterator<Item = &'a RelayId>,
+        has_attachments: bool,
     ) -> impl Iterator<Item = (RelayId, Destination)> {
         let entries = relays.into_iter().map(|&relay| (relay, self.get(relay)));
-        entries.filter(|(_, destination)| destination.is_open)
+        entries.filter(move |(_, destination)| {
+            destination.is_open && !(has_attachments && destination.is_version_3)
+        })
     }
 
     pub(super) fn record_offer(&mut self, relay: RelayId, transit_bytes: u64, now: Instant) {
@@ -145,6 +162,10 @@ impl Destination {
     pub fn get_window_scale(&self) -> usize {
         let scale = self.min_duration.unwrap_or_default().div_duration_f64(NEAR_MOVE_DURATION);
         (scale as usize).clamp(1, MAX_WINDOW_SCALE)
+    }
+
+    pub fn is_under_half_full(&self) -> bool {
+        self.transit_bytes < MIN_MOVES_PER_DESTINATION as u64 * MAX_TRANSIT_BYTES_PER_MOVE / 2
     }
 
     pub fn is_refusing(&self) -> bool {

@@ -48,6 +48,10 @@ pub(crate) struct PartitionScheduler {
     transit_bytes: u64,
     /// The sum of `weight` over `offers`.
     weight: usize,
+    /// The current scan defers the accounts with more, so that small accounts move first.
+    max_attachment_bytes: u64,
+    /// The smallest of the accounts that it has deferred.
+    min_deferred_bytes: Option<u64>,
 }
 
 /// An account that can move.
@@ -57,6 +61,7 @@ struct Candidate {
     untried: StandbyPreferences,
     /// What its move takes of [`MAX_TRANSIT_BYTES`].
     transit_bytes: u64,
+    attachment_bytes: u64,
 }
 
 struct Offer {
@@ -81,6 +86,8 @@ impl PartitionScheduler {
             offers,
             transit_bytes: 0,
             weight: 0,
+            max_attachment_bytes: MAX_SMALL_ATTACHMENT_BYTES,
+            min_deferred_bytes: None,
         }
     }
 
@@ -98,6 +105,10 @@ impl PartitionScheduler {
         if page.is_empty() {
             self.last_scan = Some(std::mem::take(&mut self.current_scan));
             self.next_scan_time = now + SCAN_INTERVAL;
+            if let Some(byte_count) = self.min_deferred_bytes.take() {
+                (self.max_attachment_bytes, self.next_scan_time) =
+                    (byte_count.saturating_mul(SCAN_SIZE_FACTOR), now);
+            }
         }
         // A retry of an offer from the previous scan can be queued before its page is listed.
         let queued_accounts: HashSet<AccountId> =
@@ -110,7 +121,11 @@ impl PartitionScheduler {
                 AccountState::Active if destinations.is_none() => {}
                 state => {
                     self.current_scan.movable_count += 1;
-                    if state == AccountState::Active
+                    let AccountSummary { timeline_bytes, attachment_bytes, .. } = summary;
+                    if attachment_bytes > self.max_attachment_bytes {
+                        let min_bytes = self.min_deferred_bytes.get_or_insert(attachment_bytes);
+                        *min_bytes = attachment_bytes.min(*min_bytes);
+                    } else if state == AccountState::Active
                         && !self.offers.contains_key(&summary.account)
                         && !queued_accounts.contains(&summary.account)
                         && let Some(untried) = destinations
@@ -118,7 +133,9 @@ impl PartitionScheduler {
                         self.queue.push_back(Candidate {
                             account: summary.account,
                             untried,
-                            transit_bytes: summary.timeline_bytes.min(MAX_TRANSIT_BYTES_PER_MOVE),
+                            transit_bytes: (timeline_bytes + attachment_bytes)
+                                .min(MAX_TRANSIT_BYTES_PER_MOVE),
+                            attachment_bytes,
                         });
                     }
                 }
@@ -168,10 +185,11 @@ impl PartitionScheduler {
         destinations: &mut Destinations,
         now: Instant,
     ) -> Option<Assignment> {
-        let fallback = destinations.choose_among_all();
+        let fallback = destinations.choose_among_all(false);
         while self.has_capacity() {
-            match self.queue.front()?.choose_destination(destinations, fallback) {
-                Some((home, destination)) if destination.has_capacity() => {
+            let candidate = self.queue.front()?;
+            match candidate.choose_destination(destinations, fallback) {
+                Some((home, destination)) if candidate.fits(destination) => {
                     return self.start_offer(0, home, destinations, now);
                 }
                 Some((_, destination)) if !destination.is_refusing() => return None,
@@ -195,10 +213,11 @@ impl PartitionScheduler {
         if !self.has_capacity() || !destination.has_capacity() {
             return None;
         }
-        let fallback = destinations.choose_among_all();
+        let fallback = destinations.choose_among_all(false);
         let queue_index = self.queue.iter().position(|candidate| {
             let is_preferred = |relay| candidate.untried.preferred_homes.contains(&relay);
             (is_preferred(home) || candidate.untried.any_relay)
+                && candidate.fits(destination)
                 && candidate.choose_destination(destinations, fallback).is_some_and(
                     |(best_home, best)| {
                         is_preferred(home) == is_preferred(best_home)
@@ -238,6 +257,14 @@ impl PartitionScheduler {
 }
 
 impl Candidate {
+    /// Large accounts leave half of a destination's window to the small ones of other partitions.
+    fn fits(&self, destination: Destination) -> bool {
+        destination.has_capacity()
+            && !(self.attachment_bytes > 0 && destination.is_version_3)
+            && (self.attachment_bytes <= MAX_SMALL_ATTACHMENT_BYTES
+                || destination.is_under_half_full())
+    }
+
     /// Returns a preferred home, unless each is closed, has been tried, or refuses and is being
     /// probed. `fallback` is the best of all open relays.
     fn choose_destination(
@@ -245,8 +272,15 @@ impl Candidate {
         destinations: &Destinations,
         fallback: Option<(RelayId, Destination)>,
     ) -> Option<(RelayId, Destination)> {
+        let has_attachments = self.attachment_bytes > 0;
+        let fallback = match fallback {
+            Some((_, best)) if has_attachments && best.is_version_3 => {
+                destinations.choose_among_all(true)
+            }
+            fallback => fallback,
+        };
         destinations
-            .choose_among(&self.untried.preferred_homes)
+            .choose_among(&self.untried.preferred_homes, has_attachments)
             .filter(|(_, destination)| destination.has_capacity() || !destination.is_refusing())
             .or(fallback.filter(|_| self.untried.any_relay))
     }
@@ -265,4 +299,7 @@ const MAX_TRANSIT_BYTES_PER_MOVE: u64 = MAX_TRANSIT_BYTES / 64;
 const MAX_IMBALANCE: usize = 16;
 /// Covers opening a link, a directory read and the first pull, at a round trip of 300 ms.
 const OFFER_TIMEOUT: Duration = Duration::from_secs(4);
+const MAX_SMALL_ATTACHMENT_BYTES: u64 = 1 << 20;
+/// Four scans reach the default quota for attachments.
+const SCAN_SIZE_FACTOR: u64 = 16;
 const SCAN_INTERVAL: Duration = Duration::from_secs(2);

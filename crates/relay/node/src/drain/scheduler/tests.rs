@@ -225,6 +225,40 @@ fn other_relays_get_an_account_only_if_its_preferred_homes_are_closed_or_refuse(
     }
 }
 
+#[test]
+fn accounts_with_attachments_move_last_leave_capacity_and_skip_version_3() {
+    let now = Instant::now();
+    let (mut scheduler, mut destinations) =
+        (PartitionScheduler::new(now), create_destinations(1..=2, now));
+    destinations.set_versions(|relay| relay.0[0] == 2);
+    let mut page = create_page(120, &[1, 2], 0);
+    let sizes = [1 << 30, 20 << 20, 1 << 20, 0];
+    page.iter_mut()
+        .zip(sizes.iter().cycle())
+        .for_each(|(summary, size)| summary.attachment_bytes = *size);
+    let mut moved_sizes = Vec::new();
+    for _round in 0..20 {
+        if scheduler.needs_page(now) {
+            scheduler.handle_page(page.clone(), now);
+            scheduler.handle_page(Vec::new(), now);
+        }
+        let mut large_count = 0;
+        for offer in poll_offers(&mut scheduler, &mut destinations, now) {
+            scheduler.handle_state(offer.account, AccountState::Departed, &mut destinations, now);
+            let size = page
+                .extract_if(.., |summary| summary.account == offer.account)
+                .next()
+                .unwrap()
+                .attachment_bytes;
+            assert!(size == 0 || offer.destination.0[0] == 1);
+            large_count += usize::from(size > MAX_SMALL_ATTACHMENT_BYTES);
+            moved_sizes.push(size.max(MAX_SMALL_ATTACHMENT_BYTES));
+        }
+        assert!(large_count <= MIN_MOVES_PER_DESTINATION / 2);
+    }
+    assert!(page.is_empty() && moved_sizes.is_sorted(), "{moved_sizes:?}");
+}
+
 fn create_scheduler(
     account_count: u16,
     homes: &[u8],
@@ -270,6 +304,7 @@ fn create_page(account_count: u16, homes: &[u8], timeline_bytes: u64) -> Vec<Acc
             route: Some(route),
             progress: None,
             timeline_bytes,
+            attachment_bytes: 0,
             pending_message_count: 0,
             flow_record_count: 0,
             standby_routes: Vec::new(),

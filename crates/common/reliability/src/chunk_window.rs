@@ -1,4 +1,4 @@
-//! Tells from the delays of an export's chunks whether more of them may be in flight.
+//! Tells from the delays of a transfer's chunks whether more of them may be in flight.
 //!
 //! A chunk that waits in a queue, on the link or at either relay, delays other accounts' messages as
 //! much. See `journal/bulk-copies.md`.
@@ -6,8 +6,9 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
+/// A delay-based window, which yields to other traffic. It takes acknowledgements to be in order.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
-pub(super) struct ChunkDelays {
+pub struct ChunkWindow {
     /// For each unacknowledged chunk, oldest first: when it was sent, and how many were then in flight.
     sent_chunks: VecDeque<(Duration, u32)>,
     /// The moving average of the chunks that were sent alone. A minimum would take jitter for a queue.
@@ -20,7 +21,8 @@ pub(super) struct ChunkDelays {
     remaining_hold_count: u32,
 }
 
-impl ChunkDelays {
+impl ChunkWindow {
+    /// Adds a chunk to those in flight.
     pub fn record_send(&mut self, uptime: Duration) {
         self.sent_chunks.push_back((uptime, self.sent_chunks.len() as u32 + 1));
     }
@@ -65,6 +67,22 @@ impl ChunkDelays {
         }
     }
 
+    /// Removes a chunk that has failed, and so has no meaningful delay.
+    pub fn record_failure(&mut self) {
+        self.sent_chunks.pop_front();
+    }
+
+    /// Returns the number of chunks in flight.
+    pub fn count_sent_chunks(&self) -> usize {
+        self.sent_chunks.len()
+    }
+
+    /// Returns whether a chunk may be sent, which the first always may.
+    pub fn can_send(&self, max_chunk_count: usize) -> bool {
+        self.sent_chunks.is_empty()
+            || (self.has_spare_capacity() && self.sent_chunks.len() < max_chunk_count)
+    }
+
     /// Returns whether a further chunk may be sent.
     pub fn has_spare_capacity(&self) -> bool {
         self.extra_count > 0 && self.sent_chunks.len() as u32 <= self.extra_count
@@ -84,7 +102,7 @@ mod tests {
 
     /// Returns the total time of 200 chunks, and the longest wait in the link's queue, in milliseconds.
     fn simulate_copy(round_trip_ms: u64, transmission_ms: u64, jitter_ms: u64) -> (u64, u64) {
-        let (mut delays, mut arrivals) = (ChunkDelays::default(), VecDeque::new());
+        let (mut delays, mut arrivals) = (ChunkWindow::default(), VecDeque::new());
         let (mut now, mut link_free_at, mut max_wait) = (0, 0_u64, 0);
         for index in 0..200 {
             while arrivals.is_empty() || (delays.has_spare_capacity() && arrivals.len() < 16) {

@@ -1,0 +1,46 @@
+# Attachments
+
+A message holds at most 244 KiB. A 200 MB video that an application split by hand took 22 s, delayed the next text by 12 s,
+and grew each of three profiles by 200 MB.
+
+## Cryptographic design
+
+The file is split into chunks of 64 KiB. `H` is SHA-256, and each use has its own domain string and fields of fixed length.
+
+```text
+chunk_digest[i] = H(plaintext[i])
+digest          = H("vireo/attachment-digest/1" ‖ length ‖ chunk_digest[0] ‖ …)
+key             = H("vireo/attachment-key/1" ‖ salt ‖ digest)            salt: 32 secret random bytes
+id              = H("vireo/attachment-id/1" ‖ owner ‖ key ‖ digest ‖ length)[..16]
+ciphertext[i]   = ChaCha20-Poly1305(key, nonce = i, associated data = id, plaintext[i])
+descriptor      = {owner, key, digest, length, expires_at, name}         inside the message's encrypted content
+```
+
+An upload reads the file twice. The first pass computes the digests, and so the key. The second compares each chunk with its
+digest, in the same buffer that it then encrypts.
+
+| Threat | Why it fails |
+|---|---|
+| Nonce reuse: the file changes during an upload, between two attempts, or after a restore of the profile | The key is a function of the content, and a chunk that differs from the first pass is never encrypted. One (key, index) therefore has one plaintext, whatever the profile has stored or lost. |
+| A relay swaps, repeats, truncates or extends chunks | The nonce is the index, and the descriptor's length fixes the number of chunks and the length of each. |
+| A group member, who has the key, forges chunks together with a relay; a sender shows members different files under one descriptor (Poly1305 does not commit to its key) | The recipient compares `digest` before it commits the output. Until then the bytes are only in the partial file. |
+| A sender names the id of another attachment, so that `attachment download ID` fetches its file instead | The id is not transmitted. Each device computes it from the owner, the key, the digest and the length. |
+| A relay confirms a guessed file | It sees only the id and the ciphertext, which depend on the salt. |
+| A stolen profile decrypts the file of a deleted message | Only messages hold descriptors. The row that resumes an upload has the salt and a hash of the digest, so it yields the key only to someone who has the file. It is deleted when a message refers to the upload. |
+| The owner's home learns who downloads | A device asks its own home, which sends only (owner, id, index) over the peer link. |
+| A name such as `../x` | No call derives a path from a name, and decoding reduces a name to one harmless path component. |
+
+With an idempotency key, the salt is `H("vireo/attachment-salt/1" ‖ device seed ‖ idempotency key)`, so a repeated `vireo send --key`
+uploads nothing twice.
+
+Relays see the owner, the exact length, the times of uploads and downloads, and which relays download. The recipient's home also sees which account does.
+The id lets anyone in the federation fetch the ciphertext. An envelope shows that its message has attachments: that flag is out of band, so
+that no user's text is ever parsed as a descriptor.
+
+Rejected:
+
+- **A random key, stored for the resumption, with the index as the nonce** (the first design). It is safe only while stored digests of the sent
+  chunks are durable before each chunk leaves, which a restored profile breaks.
+- **Random nonces, in one pass.** They cannot repeat, but a resumed upload of a changed file would mix two versions, and finding that needs the same digests.
+- **A key from the content and the device's seed alone.** It needs no stored row, and a file that is sent twice is stored once. But an earlier recipient
+  could then see that the file was sent again, and deleting one message could delete the file of another.
