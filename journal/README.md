@@ -87,6 +87,7 @@ time; [docs/](../docs/) describes the current one.
 - [Ephemeral messages](ephemeral-messages.md)
 - [Groups: membership and keys](groups.md)
 - [Addresses](addresses.md)
+- [Attachments](attachments.md)
 - [The speed of the library, the CLI and the Python package](library-speed.md)
 - [Read receipts, and what a restored profile may fetch](read-receipts.md)
 - [The losses that remain, by the faults that they need](remaining-losses.md)

@@ -31,7 +31,7 @@ digest, in the same buffer that it then encrypts.
 | A name such as `../x` | No call derives a path from a name, and decoding reduces a name to one harmless path component. |
 
 With an idempotency key, the salt is `H("vireo/attachment-salt/1" ‖ device seed ‖ idempotency key)`, so a repeated `vireo send --key`
-uploads nothing twice.
+uploads nothing twice. That salt stays derivable from the profile, so its thief can confirm a guessed file until the home deletes it.
 
 Relays see the owner, the exact length, the times of uploads and downloads, and which relays download. The recipient's home also sees which account does.
 The id lets anyone in the federation fetch the ciphertext. An envelope shows that its message has attachments: that flag is out of band, so

@@ -222,6 +222,12 @@ impl TestDevice {
         messages
     }
 
+    /// Returns the content and the attachments of a message that claims to have attachments.
+    #[cfg(feature = "test-device")]
+    pub fn split_plaintext(plaintext: Vec<u8>) -> (bytes::Bytes, Vec<crate::Attachment>) {
+        crate::attachment::split_content(plaintext.into(), true)
+    }
+
     /// Returns the text, or why the message is unreadable.
     pub fn open_message(&self, message: &Message) -> Result<String, String> {
         let mut reader = EntryReader::new(&self.database, self.to_recipient()).unwrap();

@@ -1,9 +1,11 @@
 """Measure encrypted sending and receiving: `throughput.py NEW_DIRECTORY SENDER_URL RECIPIENT_URL`."""
 
 import asyncio
+import filecmp
 import os
 import sys
 import time
+from pathlib import Path
 
 import vireo
 
@@ -15,6 +17,12 @@ CALL_COUNT = 1000
 def print_rate(name: str, started_at: float, count: int = MESSAGE_COUNT) -> None:
     elapsed_seconds = time.perf_counter() - started_at
     print(f"{name}: {elapsed_seconds:.2f} s, {count / elapsed_seconds:.0f} messages/s")
+
+
+def write_random_file(path: Path, length: int) -> None:
+    with path.open("wb") as file:
+        for offset in range(0, length, 1 << 20):
+            file.write(os.urandom(min(length - offset, 1 << 20)))
 
 
 async def measure_throughput(directory: str, sender_url: str, recipient_url: str) -> None:
@@ -55,6 +63,22 @@ async def measure_throughput(directory: str, sender_url: str, recipient_url: str
         await recipient.enqueue([vireo.Draft(recipient=sender.get_account_id(), content=b"reply")])
         await recipient.delete_history(entry.cursor)
     print_rate("reply and delete the entry", started_at, len(entries))
+
+    for length in (10_000, 5_000_000, 1 << 30):
+        source, output = Path(directory, f"input-{length}"), Path(directory, f"output-{length}")
+        write_random_file(source, length)
+        started_at = time.perf_counter()
+        attachment = await sender.upload_attachment(str(source))
+        uploaded_at = time.perf_counter()
+        await recipient.download_attachment(attachment, str(output))
+        upload_seconds, download_seconds = (
+            uploaded_at - started_at,
+            time.perf_counter() - uploaded_at,
+        )
+        assert filecmp.cmp(source, output, shallow=False)
+        print(
+            f"file of {length} B: upload {upload_seconds:.3f} s, download {download_seconds:.3f} s"
+        )
 
 
 asyncio.run(measure_throughput(*sys.argv[1:]))

@@ -13,6 +13,7 @@ use vireo_protocol::*;
 libfuzzer_sys::fuzz_target!(|text: &str| {
     check_text::<AccountId>(text);
     check_text::<MessageKey>(text);
+    check_text::<attachment::AttachmentId>(text);
     check_text::<RelayUrl>(text);
     check_text::<LinkCode>(text);
     check_text::<Address>(text);

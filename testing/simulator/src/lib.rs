@@ -7,6 +7,8 @@
 #[cfg(test)]
 mod accounts;
 #[cfg(test)]
+mod attachments;
+#[cfg(test)]
 mod background_work;
 mod campaign;
 mod checker;

@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use vireo_core::{Input, LinkState};
+use vireo_protocol::attachment::{AttachmentId, AttachmentRequest, CHUNK_TAG_BYTES};
 use vireo_protocol::{
     AccountRequest, AccountResponse, ApiError, Cursor, Digest, MessageStatus, PeerMessage,
     PullReply, PullResult, ReadTimeline, Row, encode,
@@ -47,6 +48,13 @@ fn run_modified_move(
         }
     };
     acknowledge_position(&mut pair, 1);
+    let (id, ciphertext) = (AttachmentId([1; 16]), vec![0; 1 + CHUNK_TAG_BYTES].into());
+    for request in [
+        AttachmentRequest::Create { id, length: 1 },
+        AttachmentRequest::PutChunk { id, index: 0, ciphertext },
+    ] {
+        pair.send_request(account, 0, AccountRequest::Attachment(request));
+    }
     pair.nodes[0].shared.link_states.insert(create_relay_id(0), LinkState::Connecting);
     exchange_messages(&mut pair);
     let queued_key = exchange_messages(&mut pair);
@@ -83,6 +91,7 @@ fn run_modified_move(
         }
         pair.run_for(DELIVERY_WINDOW);
     }
+    pair.send_request(account, 0, AccountRequest::Attachment(AttachmentRequest::Delete(id)));
     let key = pair.send_message(neighbor, contact);
     let status = pair.nodes[1].read_account(neighbor, AccountRequest::GetStatus(key));
     assert_eq!(status, Ok(AccountResponse::Status(MessageStatus::Delivered)));

@@ -19,6 +19,7 @@ fn golden_vectors_are_unchanged() {
     add_session_frames(&mut vectors, records);
     add_ephemeral_frames(&mut vectors, flow);
     add_submit_many(&mut vectors);
+    add_attachment_frames(&mut vectors, flow.sender);
     expect_test::expect_file!["golden.jsonl"].assert_eq(&vectors.0);
 }
 
@@ -205,6 +206,33 @@ fn add_ephemeral_frames(vectors: &mut Vectors, flow: FlowId) {
     vectors.add_value("ClientFrame", &ClientFrame { request_id: 3, request });
     vectors.add_value("LinkFrame", &LinkFrame::Ephemeral(message.clone()));
     vectors.add_value("RelayFrame", &RelayFrame::Ephemeral(message));
+}
+
+fn add_attachment_frames(vectors: &mut Vectors, owner: AccountId) {
+    use attachment::*;
+    let (id, chunk) = (AttachmentId([9; 16]), Blob::from(vec![1; 17]));
+    let query = ChunkQuery { owner, id, index: 1 };
+    let requests = [
+        create_attachment(id, 65_537).request,
+        put_chunk(id, 1, chunk.clone()).request,
+        delete_attachment(id).request,
+        list_attachments(Some(id)).request,
+    ];
+    for request in requests.map(Request::Account).into_iter().chain([Request::GetChunk(query)]) {
+        vectors.add_value("ClientFrame", &ClientFrame { request_id: 5, request });
+    }
+    let stored_chunks = vec![ChunkRange { start: 1, end: 2 }];
+    let stored = StoredAttachment { id, length: 65_537, expires_at: TIME, stored_chunks };
+    for response in [
+        AccountResponse::Attachment(stored.clone()),
+        AccountResponse::Attachments(vec![stored]),
+        AccountResponse::Chunk(chunk.clone()),
+    ] {
+        let result = Ok(Response::Account(response));
+        vectors.add_value("RelayFrame", &RelayFrame::Response { request_id: 5, result });
+    }
+    vectors.add_value("LinkFrame", &LinkFrame::ChunkRequest(5, query));
+    vectors.add_value("LinkFrame", &LinkFrame::ChunkResponse(5, Ok(chunk)));
 }
 
 fn add_submit_many(vectors: &mut Vectors) {

@@ -5,6 +5,7 @@ use reqwest::{Client, RequestBuilder};
 use serde::de::DeserializeOwned;
 use serde_json::{Value, json};
 use vireo_cluster::Cluster;
+use vireo_protocol::attachment::{CHUNK_BYTES, CHUNK_TAG_BYTES};
 use vireo_protocol::limits::MAX_CIPHERTEXT_BYTES;
 use vireo_protocol::{
     Envelope, Event, FlowId, Login, Message, MessageKey, Placement, Submit, TimelinePage, Timestamp,
@@ -95,6 +96,32 @@ pub async fn measure_operations(cluster: &Cluster) -> Result<()> {
             Ok(())
         };
         measure_calls(&format!("HTTP: read {count} × {size}"), 1, 1, read).await?;
+    }
+    // The relay cannot tell these bytes from ciphertext.
+    let (owner, ciphertext) =
+        (accounts[0].route.account, &generate_contents(CHUNK_BYTES + CHUNK_TAG_BYTES)[1].1);
+    for (chunk_count, concurrency) in [(100, 1), (4096, 8)] {
+        let path = format!("attachments/{chunk_count:032}");
+        let put = |path: &str| client.put(get_url(0, path)).bearer_auth(&tokens[0]);
+        fetch_json::<Value>(put(&path).json(&json!({ "length": chunk_count * CHUNK_BYTES })))
+            .await?;
+        let get_content = |index: usize| ciphertext[index % ciphertext.len()].clone();
+        let put_chunk = async |index| {
+            fetch_json::<Value>(put(&format!("{path}/chunks/{index}")).body(get_content(index)))
+                .await
+        };
+        measure_calls("HTTP: upload a chunk of 64 KiB", chunk_count, concurrency, put_chunk)
+            .await?;
+        let get_chunk = async |index| {
+            let request =
+                client.get(get_url(1, &format!("accounts/{owner}/{path}/chunks/{index}")));
+            ensure!(
+                request.bearer_auth(&tokens[1]).send().await?.bytes().await? == get_content(index)
+            );
+            Ok(())
+        };
+        measure_calls("HTTP: download a chunk of 64 KiB", chunk_count, concurrency, get_chunk)
+            .await?;
     }
     let move_account = async |index: usize| {
         let Account { account_key, route, .. } = &accounts[SAMPLE_COUNT - 1 - index];

@@ -1,7 +1,8 @@
 //! Times every operation through every interface, on a federation that it starts:
-//! `operations VIREO_BINARY [socket] [http] [library] [cli] [addresses] [groups] [many-devices]`.
+//! `operations VIREO_BINARY [socket] [http] [library] [cli] [addresses] [groups] [attachments] [many-devices]`.
 
 mod addresses;
+mod attachments;
 mod cli;
 mod groups;
 mod http;
@@ -48,6 +49,9 @@ async fn main() -> Result<()> {
     }
     if is_selected("groups") {
         groups::measure_operations(&binary, &directory.path().join("groups")).await?;
+    }
+    if is_selected("attachments") {
+        attachments::measure_operations(&binary, &directory.path().join("attachments")).await?;
     }
     if is_selected("many-devices") {
         socket::measure_many_devices(&cluster).await?;

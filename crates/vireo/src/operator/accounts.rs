@@ -58,13 +58,15 @@ pub(super) async fn discard_entries(node: &Node, account: AccountId, position: u
 }
 
 fn print_account_page(node: &Node, page: &[AccountSummary]) -> Result<()> {
-    let header = ["ACCOUNT", "STATE", "ROUTE VERSION", "TIMELINE", "QUEUED", "FLOW RECORDS"];
+    let header =
+        ["ACCOUNT", "STATE", "ROUTE VERSION", "TIMELINE", "ATTACHMENTS", "QUEUED", "FLOW RECORDS"];
     print_table(node.output, page, "The relay hosts no account.", &header, |summary| {
         vec![
             summary.account.to_string(),
             format_state(summary),
             format_optional(summary.route.map(|route| route.rank())),
             HumanBytes(summary.timeline_bytes).to_string(),
+            HumanBytes(summary.attachment_bytes).to_string(),
             summary.pending_message_count.to_string(),
             summary.flow_record_count.to_string(),
         ]
@@ -82,7 +84,10 @@ fn format_state(summary: &AccountSummary) -> String {
 
 fn describe_move(summary: &AccountSummary) -> String {
     match summary.progress {
-        None => format!("leaving with {}", HumanBytes(summary.timeline_bytes)),
+        None => format!(
+            "leaving with {}",
+            HumanBytes(summary.timeline_bytes + summary.attachment_bytes)
+        ),
         Some(PlacementStatus::Complete(_)) => "complete".into(),
         Some(PlacementStatus::AwaitingDirectory) => "waiting for the directory".into(),
         Some(PlacementStatus::Copying { source, source_reachable: false, .. }) => {

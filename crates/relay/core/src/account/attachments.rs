@@ -271,11 +271,13 @@ impl AccountTransaction<'_> {
             self.arm_sweep(Timestamp(0), &progress);
             return Ok(());
         }
+        let has_many = self.transaction.scan_prefix(&prefix, &[], WORK_LIMIT)?.cursor.is_some();
         let Transaction { config, runtime, .. } = self.transaction;
         let retention = config.attachment_retention.min(UNFINISHED_RETENTION);
+        let min_delay =
+            if has_many { retention / MAX_SWEEPS_PER_RETENTION } else { Duration::ZERO };
         // An upload that has started behind the cursor has not lowered `next_due_at`.
-        let due_at = (progress.next_due_at)
-            .clamp(runtime.now + retention / MAX_SWEEPS_PER_RETENTION, runtime.now + retention);
+        let due_at = progress.next_due_at.clamp(runtime.now + min_delay, runtime.now + retention);
         self.arm_sweep(due_at, &TimerProgress::default());
         Ok(())
     }
@@ -321,7 +323,7 @@ fn create_missing_error(id: AttachmentId) -> ApiError {
 const DELETED_AT: Timestamp = Timestamp(0);
 /// How long an upload is kept after its last chunk, unless it is complete.
 const UNFINISHED_RETENTION: Duration = Duration::from_hours(24);
-/// A sweep reads all of the account's attachment rows, so by default it runs at most once an hour.
+/// A sweep reads all of the account's attachment rows, so with over a page of them it runs at most hourly.
 const MAX_SWEEPS_PER_RETENTION: u32 = 24;
 const MAX_SKIPPED_PAGES: usize = 8;
 /// What an upload must leave of [`crate::RuntimeStatus::free_bytes`].

@@ -127,6 +127,18 @@ fn cache_miss_parks_only_its_account_and_the_barriers_after_its_claim() {
     assert_eq!(parked, ParkedInputs::default());
 }
 
+#[test]
+fn chunk_that_misses_the_cache_does_not_park_its_owner() {
+    let (owner, id) = (create_account(1), vireo_protocol::attachment::AttachmentId([1; 16]));
+    let query = vireo_protocol::attachment::ChunkQuery { owner, id, index: 0 };
+    let [chunk, submit] =
+        [Input::GetChunk { request_id: 0, query, is_owner: false }, create_request(owner)]
+            .map(|input| input.verify(FederationId([1; 32])).unwrap());
+    let mut parked = ParkedInputs::default();
+    assert_eq!(parked.handle_input(chunk, (), |_| Err(CacheMiss)), None);
+    assert_eq!(parked.handle_input(submit, (), |_| Ok(())), Some(()));
+}
+
 pub(super) fn create_account(index: u32) -> AccountId {
     AccountId(index.to_be_bytes().repeat(8).try_into().unwrap())
 }
