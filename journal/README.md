@@ -68,6 +68,7 @@ time; [docs/](../docs/) describes the current one.
 - [Limiting one directory operator](directory-administration.md)
 - [The directory's clocks](directory-clocks.md)
 - [Deciding while the directory may lack decisions](directory-continuity.md)
+- [Repairs without skipping](directory-absent-relays.md)
 - [The directory leader's cost](directory-leader-cost.md)
 - [Directory repair](directory-repair.md)
 - [The directory](directory.md)

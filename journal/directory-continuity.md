@@ -37,6 +37,6 @@ The first run on real processes still registered nobody: an invite-only relay lo
 |---|---|
 | Skip automatically | Makes its risks, such as an erased relay that starts without its missing mirror, the default. Rejected. |
 | Remove it | A relay that loses its lease or its mirror during a repair needs the first stage to end, and so does the takeover of the missing relay itself. Without a skip, one absent operator would block both for good. |
-| Keep it as the last resort | Chosen for now. Removing it needs starts, switches and takeovers during the first stage, and those need most of the holds that skipping has. |
+| Keep it as the last resort | Chosen at first, and [removed later](directory-absent-relays.md). Removing it needs starts, switches and takeovers during the first stage, and those need most of the holds that skipping has. |
 
 A standby move is refused in both states, by voiding its release, because a dishonest former home can hold a standby route that the user never used.

@@ -39,6 +39,28 @@ async fn devices_and_peers_fail_over_during_each_fault_on_the_leader() {
 }
 
 #[tokio::test]
+async fn next_leader_looks_up_no_route_that_the_previous_one_has_cached() {
+    let (federation, accounts) = start_replicated_relay().await;
+    deliver_both_ways(&accounts).await;
+    let nodes = &federation.get_relay(0).nodes;
+    let leader = find_leader(nodes).await.unwrap();
+    let read_metric = async |node: &Node, name| node.fetch_metrics().await.unwrap().sum(name);
+    assert!(read_metric(leader, "vireo_route_lookups_total").await > 0.0);
+    let followers = Vec::from_iter(nodes.iter().filter(|node| !Arc::ptr_eq(node, leader)));
+    let mut lookup_counts = Vec::new();
+    for follower in &followers {
+        wait_until(async || read_metric(follower, "vireo_restored_routes_total").await >= 2.0)
+            .await;
+        lookup_counts.push(read_metric(follower, "vireo_route_lookups_total").await);
+    }
+    leader.kill().await.unwrap();
+    deliver_both_ways(&accounts).await;
+    for (follower, expected) in followers.into_iter().zip(lookup_counts) {
+        assert_eq!(read_metric(follower, "vireo_route_lookups_total").await, expected);
+    }
+}
+
+#[tokio::test]
 async fn unanswered_request_starts_a_failover_before_the_ping_interval() {
     let (federation, [_, recipient]) = start_replicated_relay().await;
     let options = SessionOptions {

@@ -82,11 +82,20 @@ def restore_directory(federation: Federation, backup_directory: Path) -> None:
         node.start_process(wait=False)
 
 
-def skip_missing_relays(node: Node) -> None:
-    """Ends a repair through the directory node `node`, as an operator must if no relay with data reports."""
+def confirm_relays(node: Node) -> None:
+    """Tells the directory node `node` that its backup lists all relays, as an operator must if none has kept its disk."""
+    arguments = ("directory", "repair", "--confirm-relays", "--yes")
+    assert holds_within(lambda: node.run_command(*arguments).returncode == 0, 30)
 
-    def is_repair_ended() -> bool:
-        node.run_command("directory", "repair", "--skip-missing", "--yes")
-        return node.is_ready()
 
-    assert holds_within(is_repair_ended, 30)
+def take_over_relay(federation: Federation, relay: Node) -> None:
+    """Repeats `take-over` until the directory finds `relay` silent."""
+    run_command = federation.run_directory_command
+    wait_until(lambda: run_command("take-over", relay.id).returncode == 0, 30, "take-over")
+
+
+def declare_relay_lost(federation: Federation, relay: Node) -> None:
+    """Repeats `declare-lost` until the directory finds `relay` silent."""
+    arguments = ("declare-lost", relay.id, "--with-mirrors", "--discard-accounts", "--yes")
+    run_command = federation.run_directory_command
+    wait_until(lambda: run_command(*arguments).returncode == 0, 30, "declare-lost")

@@ -8,7 +8,9 @@ use vireo_protocol::{AddressClaim, SecretKey};
 use super::devices::link_device;
 use super::{read_entries, send_text};
 use crate::directory::repair::{run_command, wait_for_repair};
-use crate::directory::restored_state::{get_directory_node, restore_backup, write_backup};
+use crate::directory::restored_state::{
+    declare_lost, get_directory_node, restore_backup, write_backup,
+};
 use crate::support::{TestFederation, apply_timeout, wait_until};
 
 /// Gives each relay the domain with its index.
@@ -46,10 +48,7 @@ async fn get_claim_error(client: &Client, name: &str) -> String {
 
 async fn declare_relay_lost(federation: &TestFederation, relay_index: usize) {
     federation.get_node(relay_index).kill().await.unwrap();
-    let id = federation.get_relay(relay_index).id.to_string();
-    let command = ["declare-lost", &id, "--with-mirrors", "--discard-accounts", "--yes"];
-    wait_until(async || run_command(get_directory_node(federation), &command).await.is_success)
-        .await;
+    declare_lost(get_directory_node(federation), federation.get_relay(relay_index).id).await;
 }
 
 #[tokio::test]

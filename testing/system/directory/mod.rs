@@ -1,12 +1,12 @@
 //! The directory on its own. The tests take the role of relays through the directory's client.
 
+mod absent_relays;
 mod failover;
 mod leases;
 mod operation;
 mod records;
 pub(crate) mod repair;
 pub(crate) mod restored_state;
-mod skipped_relays;
 mod slow_path;
 mod stolen_keys;
 

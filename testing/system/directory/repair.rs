@@ -72,7 +72,7 @@ async fn start_of_all_nodes_waits_for_a_majority_of_the_relays_or_the_operator()
     }
     node.start().unwrap();
     wait_for_repair(node, json!({ "stage": "receipts", "missing_relays": [stopped.id] })).await;
-    for arguments in [&["status"][..], &["repair", "--skip-missing", "--yes"]] {
+    for arguments in [&["status"][..], &["repair", "--confirm-relays", "--yes"]] {
         run_command(node, arguments).await.expect_error("awaiting_relays");
     }
     let options = ClientOptions { timeout: Duration::from_secs(1), ..ClientOptions::default() };
@@ -101,7 +101,7 @@ async fn rolling_restart_needs_no_relay() {
 }
 
 #[tokio::test]
-async fn backup_waits_for_a_stopped_relay_which_reports_after_it_was_skipped() {
+async fn backup_waits_for_a_stopped_relay_which_restores_its_disk_and_reports() {
     let federation =
         TestFederation::start_with(3, |spec| spec.cluster.directory_voter_count = 1).await;
     let (node, stopped) = (&federation.cluster().directory_nodes()[0], federation.get_relay(2));
@@ -132,9 +132,9 @@ async fn backup_waits_for_a_stopped_relay_which_reports_after_it_was_skipped() {
     wait_for_repair(node, json!({ "stage": "snapshots", "missing_relays": [stopped.id] })).await;
     assert!(!node.is_ready().await);
     run_command(node, &["status"]).await.expect_error("repairing");
-    run_command(node, &["repair", "--skip-missing", "--yes"]).await.expect_success();
-    wait_for_repair(node, json!({ "stage": null, "missing_relays": [] })).await;
-    assert_eq!(federation.look_up_route(recipient.id).await, None);
+    // That waives no report.
+    run_command(node, &["repair", "--confirm-relays", "--yes"]).await.expect_success();
+    wait_for_repair(node, json!({ "stage": "snapshots", "missing_relays": [stopped.id] })).await;
 
     stopped.nodes[0].start().unwrap();
     stopped.nodes[0].wait_until_ready(TIMEOUT).await.unwrap();

@@ -2,37 +2,31 @@
 
 use std::fs;
 
-use rustix::process::Signal;
-use serde_json::{Value, json};
+use serde_json::json;
 use vireo_client::Client;
 use vireo_cluster::{Node, PortReservation};
 use vireo_directory_client::{ClientOptions, DirectoryClient};
 use vireo_faults::{Fault, copy_directory};
-use vireo_protocol::RelayId;
 use vireo_protocol::directory::{Consistency, ReadDeviceList};
+use vireo_protocol::{RelayId, SecretKey};
 
 use super::repair::{run_command, wait_for_repair};
 use crate::mirrors::{find_mirror, start_standalone_mirror};
-use crate::support::{TIMEOUT, TestFederation, apply_timeout, run_cli, stop_node, wait_until};
+use crate::support::{TIMEOUT, TestFederation, apply_timeout, stop_node, wait_until};
 
 #[tokio::test]
-async fn repeated_export_waits_for_the_skipped_destination() {
-    repeat_export(false, false).await;
+async fn repair_waits_for_the_destination_of_a_lost_takeover() {
+    repeat_export(false).await;
 }
 
-#[test]
-fn repeated_export_does_not_replace_the_account_of_a_lost_destination() {
-    crate::support::run_cases([false, true], async |is_exporter_skipped| {
-        repeat_export(true, is_exporter_skipped).await
-    });
+#[tokio::test]
+async fn repeated_export_does_not_replace_the_account_of_a_lost_destination() {
+    repeat_export(true).await;
 }
 
-async fn repeat_export(is_destination_lost: bool, is_exporter_skipped: bool) {
+async fn repeat_export(is_destination_lost: bool) {
     let federation = TestFederation::start_with(3, |spec| {
         spec.cluster.directory_voter_count = 1;
-        if is_exporter_skipped {
-            spec.cluster.relays[1].config_overrides = toml::toml! { mirror.enabled = false };
-        }
         spec.cluster.relays[2].config_overrides = toml::toml! { mirror_host.max_relay_count = 0 };
     })
     .await;
@@ -54,33 +48,16 @@ async fn repeat_export(is_destination_lost: bool, is_exporter_skipped: bool) {
     wait_until(async || read_takeover().await["phase"] == "complete").await;
     sender.deliver_text(recipient.id, "after").await;
 
+    share_snapshots(node).await;
+
     stop_node(&destination.nodes[0]).await;
-    if is_exporter_skipped {
-        let exporter = federation.get_node(1);
-        exporter.send_signal(Signal::STOP).unwrap();
-        restore_backup(node).await;
-        run_command(node, &["repair", "--skip-missing", "--yes"]).await.expect_success();
-        wait_for_repair(node, json!({ "stage": null, "missing_relays": [] })).await;
-        exporter.send_signal(Signal::CONT).unwrap();
-        let command = ["take-over", &id, "--exporter", &federation.get_relay(1).id.to_string()];
-        wait_until(async || run_command(node, &command).await.is_success).await;
-    } else {
-        restore_backup(node).await;
-        skip_all_except(node, federation.get_relay(1).id).await;
-    }
-    wait_until(async || {
-        let takeover = read_takeover().await;
-        assert_eq!(takeover["phase"], "sealing");
-        takeover["wait_reason"].to_string().contains(&destination.id.to_string())
-    })
-    .await;
-    let config = destination.nodes[0].config_path.to_str().unwrap();
-    let output = run_cli(&["relay", "decommission", "--yes", "--config", config], "").await;
-    assert!(output.expect_error("failed").contains("may have accounts"));
+    restore_backup(node).await;
+    wait_for_repair(node, json!({ "stage": "snapshots", "missing_relays": [destination.id] }))
+        .await;
+    let command = ["declare-lost", &destination.id.to_string(), "--with-mirrors", "--yes"];
+    run_command(node, &command).await.expect_error("accounts_remaining");
     if is_destination_lost {
-        let id = destination.id.to_string();
-        let command = ["declare-lost", &id, "--with-mirrors", "--discard-accounts", "--yes"];
-        wait_until(async || run_command(node, &command).await.is_success).await;
+        declare_lost(node, destination.id).await;
         wait_until(async || read_takeover().await["phase"] == "complete").await;
         assert_eq!(federation.look_up_route(recipient.id).await.unwrap().home, destination.id);
         return;
@@ -189,8 +166,10 @@ async fn relay_is_restored_during_the_replacement_of_a_rolled_back_register() {
     }
     crate::rollback::simulate_reboot(&federation, 0);
     restore_backup(node).await;
+    mirror.start().unwrap();
+    wait_for_repair(node, json!({ "stage": "snapshots", "missing_relays": [id] })).await;
+    mirror.kill().await.unwrap();
     home.start().unwrap();
-    skip_snapshots_except(node, id).await;
     let client =
         DirectoryClient::new(federation.cluster().federation().clone(), Default::default());
     wait_until(async || {
@@ -267,7 +246,7 @@ async fn relay_that_is_restored_with_the_directory_finds_its_unlisted_segments()
     restore_backup(node).await;
     federation.remove_fault(erasure).await.unwrap();
     // No relay has kept its disk, so only the operator knows that the backup lists all.
-    skip_all_except(node, federation.get_relay(0).id).await;
+    confirm_relays(node).await;
     account.deliver_text(account.id, "third").await;
     assert_eq!(account.read_texts().await, ["first", "second", "third"]);
 }
@@ -296,16 +275,22 @@ pub(crate) async fn restore_backup(node: &Node) {
     node.start().unwrap();
 }
 
-/// Ends the repair with the reports of `running`.
-pub(crate) async fn skip_all_except(node: &Node, running: RelayId) {
-    skip_snapshots_except(node, running).await;
-    wait_for_repair(node, json!({ "stage": null, "missing_relays": [] })).await;
+pub(crate) async fn confirm_relays(node: &Node) {
+    let command = ["repair", "--confirm-relays", "--yes"];
+    wait_until(async || run_command(node, &command).await.is_success).await;
 }
 
-async fn skip_snapshots_except(node: &Node, running: RelayId) {
-    let has_reported = |status: &Value| {
-        status["stage"] == "snapshots" && !status.to_string().contains(&running.to_string())
-    };
-    wait_until(async || run_command(node, &["repair"]).await.lines.iter().any(has_reported)).await;
-    run_command(node, &["repair", "--skip-missing", "--yes"]).await.expect_success();
+/// Repeats the declaration until the directory finds `relay` silent.
+pub(crate) async fn declare_lost(node: &Node, relay: RelayId) {
+    let command =
+        ["declare-lost", &relay.to_string(), "--with-mirrors", "--discard-accounts", "--yes"];
+    wait_until(async || run_command(node, &command).await.is_success).await;
+}
+
+/// Returns once the running relays hold all snapshots.
+pub(crate) async fn share_snapshots(node: &Node) {
+    let unused = SecretKey::generate().to_id::<RelayId>().to_string();
+    for command in ["admit", "revoke"] {
+        run_command(node, &[command, &unused]).await.expect_success();
+    }
 }

@@ -2,15 +2,15 @@
 
 use vireo_cluster::{Node, find_leader};
 use vireo_directory::DirectoryConfig;
-use vireo_protocol::directory::ReceiptUpdate;
+use vireo_protocol::FederationInfo;
+use vireo_protocol::directory::{FinishReport, ListRepairExports, RepairStage, ReportId};
 use vireo_protocol::mirror::MirrorOperation;
 use vireo_protocol::takeover::ReadExport;
-use vireo_protocol::{FederationInfo, Receipt};
 
 use super::MockRelay;
 use super::repair::run_command;
+use super::restored_state::{confirm_relays, declare_lost};
 use super::restored_state::{restore_backup, write_backup};
-use super::skipped_relays::skip_all_relays;
 use crate::mirrors::find_mirror;
 use crate::support::{TestFederation, stop_node, wait_until};
 
@@ -18,7 +18,8 @@ use crate::support::{TestFederation, stop_node, wait_until};
 #[should_panic(expected = "the client accepts the removed node")]
 async fn removed_node_cannot_pose_as_the_directory() {
     let federation = TestFederation::start(0).await;
-    let (_, relay) = bootstrap_removed_node(&federation).await;
+    let (node, relay) = bootstrap_removed_node(&federation).await;
+    wait_until(async || node.is_ready().await).await;
     assert!(relay.client.list_relays().await.is_err(), "the client accepts the removed node");
 }
 
@@ -31,17 +32,18 @@ async fn removed_node_cannot_decrypt_the_keys_of_mirror_segments() {
         federation.get_node(index).kill().await.unwrap();
     }
     let (node, exporter) = bootstrap_removed_node(&federation).await;
-    let receipt = Receipt { relay: exporter.id, boot_id: 1, durable_index: 1 };
-    let update =
-        ReceiptUpdate { receipt: exporter.sign_record(&exporter.key, receipt), expected: None };
-    let renew_lease = async || exporter.client.renew_lease(Some(update)).await.unwrap();
+    declare_lost(node, federation.get_relay(1).id).await;
     let ids = [federation.get_relay(0).id, exporter.id].map(|id| id.to_string());
+    let list_exports = async || exporter.client.execute_request(ListRepairExports).await.unwrap();
     wait_until(async || {
-        renew_lease().await;
-        run_command(node, &["take-over", &ids[0], "--exporter", &ids[1]]).await.is_success
+        let exports = list_exports().await;
+        let report = ReportId { generation: 1, stage: RepairStage::Snapshots };
+        exporter.client.execute_request(FinishReport(report)).await.unwrap();
+        run_command(node, &["take-over", &ids[0], "--exporter", &ids[1]]).await;
+        !exports.is_empty()
     })
     .await;
-    let request = ReadExport(renew_lease().await.takeovers.exports[0]);
+    let request = ReadExport(list_exports().await[0]);
     let result = exporter.client.execute_request(request).await;
     let key_count = result.map_or(0, |assignment| assignment.deposit.keys.len());
     assert!(key_count == 0, "the removed node has decrypted {key_count} keys");
@@ -76,7 +78,7 @@ async fn bootstrap_removed_node(federation: &TestFederation) -> (&Node, MockRela
         node.kill().await.unwrap();
     }
     restore_backup(node).await;
-    skip_all_relays(node).await;
+    confirm_relays(node).await;
     let info = FederationInfo {
         directory_addresses: vec![address],
         ..federation.cluster().federation().clone()

@@ -93,8 +93,14 @@ impl Cluster {
                 node.start_async().await?;
             }
             for node in local_nodes {
-                node.wait_until_ready(READY_TIMEOUT).await?;
+                tokio::select! {
+                    result = node.wait_until_ready(READY_TIMEOUT) => result?,
+                    () = wait_until_awaiting_relays(node) => {}
+                }
             }
+        }
+        for node in self.directory_nodes.iter().filter(|node| node.is_local) {
+            node.wait_until_ready(READY_TIMEOUT).await?;
         }
         if let Some(fleet) = &self.fleet {
             fleet.start().await?;
@@ -344,6 +350,20 @@ fn create_mirrors(
         mirrors.push(StandaloneMirror { id: key.to_id(), address, node: Arc::new(node) });
     }
     Ok(mirrors)
+}
+
+/// After a restart of all its nodes, a directory's leader is not ready before the relays have started.
+async fn wait_until_awaiting_relays(node: &Node) {
+    loop {
+        tokio::time::sleep(Duration::from_secs(1)).await;
+        if node
+            .fetch_metrics()
+            .await
+            .is_ok_and(|metrics| metrics.sum("vireo_directory_awaiting_relays") > 0.0)
+        {
+            return;
+        }
+    }
 }
 
 fn derive_key(spec: &ClusterSpec, name: &str) -> SecretKey {

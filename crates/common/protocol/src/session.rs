@@ -35,6 +35,8 @@ pub enum Request {
     /// Gets the keys of any account of the federation; needs a login. Answered with `Account(Keys)`.
     GetKeys(KeyQuery),
     /// Registers, moves or recovers an account; needs no login. Answered with `Account(Placement)`.
+    ///
+    /// From protocol version 4, the client states that the key signs no other first route.
     Place {
         /// The request.
         placement: Placement,

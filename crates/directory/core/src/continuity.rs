@@ -63,17 +63,19 @@ impl Transaction<'_> {
         Ok(is_accepted)
     }
 
-    /// Returns what `caller` needs during a repair to end a fence from before it.
-    pub(crate) fn list_discontinuous_relays(
+    /// Returns what `caller` needs to end a fence from before a repair.
+    pub fn list_unreported_relays(
         &mut self,
         caller: RelayId,
     ) -> Result<UnreportedRelays, ReadError> {
-        let mut relays = Vec::new();
+        let (epoch, mut relays) = (self.read_takeover(caller)?.epoch, Vec::new());
+        if read_head(self.state)?.repair_stage.is_none() {
+            return Ok(UnreportedRelays { epoch, relays });
+        }
         for RelayRow { relay, .. } in self.list_relay_rows()? {
             relays.extend((!self.is_continuous(relay)?).then_some(relay));
         }
         relays.truncate(MAX_LISTED_RELAY_COUNT);
-        let epoch = self.read_takeover(caller)?.epoch;
         Ok(UnreportedRelays { epoch: self.compute_repair_epoch(epoch)?, relays })
     }
 
@@ -86,7 +88,9 @@ impl Transaction<'_> {
         let mut results = Vec::with_capacity(operations.len());
         for operation in operations {
             results.push(match operation {
-                Ok(operation) => self.apply_unconfirmed_operation(caller, operation, None)?,
+                Ok(operation) => {
+                    self.apply_unconfirmed_operation(caller, operation, Statement::None)?
+                }
                 Err(error) => Err(error.into()),
             });
         }
@@ -101,14 +105,27 @@ impl Transaction<'_> {
     ) -> Result<OperationResult, RequestError> {
         let operation = RegisterOperation::AbortMove { account, rank, fence_epoch };
         let operation = operation.verify(self.leader.config.federation)?;
-        Ok(self.apply_unconfirmed_operation(caller, operation.into(), Some(destination))?)
+        Ok(self.apply_unconfirmed_operation(
+            caller,
+            operation.into(),
+            Statement::Destination(destination),
+        )?)
+    }
+
+    /// Handles [`vireo_protocol::directory::RegisterOnlyRoute`], whose `Create` is `operation`.
+    pub fn register_only_route(
+        &mut self,
+        caller: RelayId,
+        operation: PreparedOperation,
+    ) -> Result<OperationResult, RequestError> {
+        Ok(self.apply_unconfirmed_operation(caller, operation, Statement::OnlyRoute)?)
     }
 
     fn apply_unconfirmed_operation(
         &mut self,
         caller: RelayId,
         prepared: PreparedOperation,
-        destination: Option<RelayId>,
+        statement: Statement,
     ) -> Result<OperationResult, ReadError> {
         let register = REGISTERS.join(&prepared.operation.account().0).read(self.state)?;
         let home = register.map(|register| register.route.home);
@@ -118,10 +135,17 @@ impl Transaction<'_> {
                 [home, Some(caller)]
             }
             // A missing relay has the account only if that has signed another first route.
-            RegisterOperation::Create(_) => [home.or(Some(caller)); 2],
+            RegisterOperation::Create(_) if statement == Statement::OnlyRoute => {
+                [home.or(Some(caller)); 2]
+            }
+            RegisterOperation::Create(_) => [home; 2],
             // It matches only a fence of this generation, whose commit the register would show.
             RegisterOperation::AbortMove { .. } if is_repairing => [home; 2],
-            RegisterOperation::AbortMove { .. } => [home, destination],
+            RegisterOperation::AbortMove { .. }
+                if let Statement::Destination(relay) = statement =>
+            {
+                [home, Some(relay)]
+            }
             _ => [None; 2],
         };
         for relay in relays.into_iter().chain([Some(caller)]) {
@@ -144,4 +168,14 @@ impl Transaction<'_> {
             && self.get_admission(relay)? == Some(Admission::Admitted)
             && self.read_takeover(relay)?.exporter.is_none())
     }
+}
+
+/// What the caller states beside an operation.
+#[derive(Clone, Copy, PartialEq)]
+enum Statement {
+    None,
+    /// That of the move to abort.
+    Destination(RelayId),
+    /// The account has signed no other first route.
+    OnlyRoute,
 }

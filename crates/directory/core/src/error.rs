@@ -64,12 +64,6 @@ pub enum RequestError {
          operator can run `vireo directory repair`"
     )]
     Unconfirmed,
-    #[error(
-        "{0} may have accounts, because it has not reported them since the directory was restored. \
-         Start it with a current release, or take it over. Only if its data is permanently lost or \
-         not needed, repeat this command with --discard-accounts"
-    )]
-    Unreported(RelayId),
     #[error("the account has recorded another device list within the last second")]
     DeviceListTooFrequent,
     #[error("the account has recorded its settings more than once a second, beyond a burst of 32")]
@@ -78,12 +72,6 @@ pub enum RequestError {
         "the settings do not name the incarnation and the newest device list of a registered account"
     )]
     OutdatedSettings,
-    #[error(
-        "the directory was restored, and {0} may have newer copies of this relay's accounts. This \
-         relay gets no lease until that one has started with a current release, is taken over, or \
-         is declared lost with `vireo directory declare-lost --with-mirrors`"
-    )]
-    ReturnHeld(RelayId),
     #[error("{relay} is not the home of {account}")]
     NotHome { relay: RelayId, account: AccountId },
     #[error("{address} is not in the domain of {relay}")]
@@ -123,8 +111,6 @@ impl From<RequestError> for ApiError {
             RequestError::InvalidSegment(_)
             | RequestError::RelayRunning(_)
             | RequestError::TakenOver(_)
-            | RequestError::Unreported(_)
-            | RequestError::ReturnHeld(_)
             | RequestError::NotTakenOver(_)
             | RequestError::NotExporter(_)
             | RequestError::NotSilent(_)

@@ -8,7 +8,7 @@ use vireo_protocol::{RegisterOperation, RelayId, Verify};
 
 use crate::register_operations::StandbyMoves;
 use crate::rows::{DEPOSITS, RECEIPTS};
-use crate::{RequestError, Transaction};
+use crate::{RequestError, Transaction, read_repair};
 
 impl Transaction<'_> {
     /// Returns what the exporter needs, with the keys as they are stored.
@@ -42,7 +42,10 @@ impl Transaction<'_> {
             }
             ExportProgress::Sealed(base) => takeover.base = takeover.base.or(Some(base)),
             ExportProgress::Exporting(_) | ExportProgress::Complete
-                if !self.admit_export(&mut takeover)? => {}
+                if read_repair(self.state)?.is_some() =>
+            {
+                return Err(RequestError::Repairing);
+            }
             ExportProgress::Exporting(count) => {
                 (takeover.phase, takeover.remaining_count) =
                     (TakeoverPhase::Exporting, Some(count));
@@ -86,14 +89,15 @@ impl Transaction<'_> {
         Ok(results)
     }
 
-    fn authorize_exporter(
+    pub(crate) fn authorize_exporter(
         &mut self,
         caller: RelayId,
         id: TakeoverId,
     ) -> Result<Takeover, RequestError> {
         self.authorize_relay(caller)?;
         let takeover = self.read_takeover(id.relay)?;
-        let is_current = (takeover.exporter, takeover.epoch) == (Some(caller), id.epoch);
+        let is_current = (takeover.exporter, takeover.epoch) == (Some(caller), id.epoch)
+            && (read_repair(self.state)?.is_none() || self.is_assigned_by_repair(id.relay)?);
         is_current.then_some(takeover).ok_or(RequestError::NotExporter(id.relay))
     }
 }

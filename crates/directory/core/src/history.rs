@@ -46,6 +46,9 @@ impl Transaction<'_> {
                 self.start_repair(head.get_generation() + 1)?;
             }
         }
+        if read_head(self.state)?.repair_stage.is_none() && self.has_skipped_relay()? {
+            self.start_repair(head.get_generation() + 1)?;
+        }
         // A leader of an earlier release updates no snapshot.
         for row in self.list_relay_rows()? {
             self.update_snapshot(row.relay)?;
@@ -53,7 +56,7 @@ impl Transaction<'_> {
             if CONFIRMED_TERM.read(self.state)?.is_none()
                 && self.read_takeover(row.relay)?.base.is_some()
             {
-                EXPORT_HOLDS.join(&row.relay.0).write(self.state, &ExportHold::Unreported);
+                REPAIR_MARKS.join(&row.relay.0).write(self.state, &RepairMark::Reported);
             }
         }
         Ok(())
@@ -143,7 +146,7 @@ impl WriteTracker<'_> {
             parse_id(key, EXPORT_CONSENTS),
             parse_id(key, FALLBACK_EXPORTERS),
             parse_id(key, POLICY_EXPORTS),
-            parse_id(key, UNKNOWN_DEPARTURES),
+            parse_id(key, POSSIBLE_STARTS),
         ];
         self.relays.extend(ids.into_iter().flatten().map(RelayId));
     }

@@ -59,9 +59,6 @@ impl Transaction<'_> {
         let limit = ScanLimit::from_row_count(MAX_CLAIM_COUNT);
         let notices = CLAIM_NOTICES.join(&relay.0).scan(self.state, &[], limit)?;
         let is_granted = !has_running_copy && notices.cursor.is_none() && takeovers.own.is_none();
-        if is_granted && notices.rows.is_empty() {
-            self.set_unknown_departures(relay, false)?;
-        }
         Ok(Renewal {
             lease_ms: is_granted.then(|| self.grant_lease(relay)).transpose()?,
             claims: notices.decode_rows()?.into_iter().map(|(_, notice)| notice.claim).collect(),

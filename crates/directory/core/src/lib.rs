@@ -4,6 +4,7 @@
 //! A node answers [`queries`] from its applied state. The leader runs each write as a
 //! [`Transaction`] of its [`Leader`]. The node and the simulator supply the state and the [`Host`].
 
+mod absent_relays;
 mod addresses;
 mod audit_log;
 mod claim_delay;
@@ -11,10 +12,8 @@ mod closing;
 mod closures;
 mod continuity;
 mod deferrals;
-mod deferred_routes;
 mod device_lists;
 mod error;
-mod export_holds;
 mod exporters;
 mod exports;
 mod fleets;
@@ -43,6 +42,7 @@ mod voter_clocks;
 mod wait_reasons;
 mod witnesses;
 
+pub use absent_relays::read_absent_relays;
 pub use addresses::{is_binding_lost, read_account_binding, read_binding, read_domain};
 pub use audit_log::{read_audit_log, read_audit_sequence};
 pub use closures::read_closure;
@@ -55,9 +55,7 @@ pub use losses::LOSS_DELAY;
 pub use receipts::read_receipt_page;
 pub use register::{RegisterConditions, apply_register_operation};
 pub use register_operations::{PreparedOperation, prepare_operations};
-pub use repair::{
-    RELAY_CONTACT_TIMEOUT, check_request, read_repair, read_requested_report, read_skipped_relays,
-};
+pub use repair::{RELAY_CONTACT_TIMEOUT, check_request, read_repair, read_requested_report};
 pub use settings::read_settings;
 pub use snapshots::{is_segment_current, read_snapshot_sequence, read_snapshots};
 pub use voter_clocks::VoterClocks;

@@ -33,7 +33,7 @@ impl Transaction<'_> {
     }
 
     /// Counts `elapsed`, during which this leader has been deciding, toward each delayed declaration.
-    pub(crate) fn advance_pending_losses(&mut self, elapsed: Duration) -> Result<(), RequestError> {
+    pub fn advance_pending_losses(&mut self, elapsed: Duration) -> Result<(), RequestError> {
         for (relay, delay_ms) in self.list_pending_losses()? {
             let delay_ms = delay_ms.saturating_sub(elapsed.as_millis() as u64);
             PENDING_LOSSES.join(&relay.0).write(self.state, &delay_ms);
@@ -73,7 +73,7 @@ impl Transaction<'_> {
     }
 
     /// At the start of a term, every relay counts as connecting.
-    fn is_connecting(&self, relay: RelayId) -> bool {
+    pub(crate) fn is_connecting(&self, relay: RelayId) -> bool {
         let request_time = self.leader.request_times.get(&relay).copied().unwrap_or_default();
         self.host.read_term_clock() < request_time + RENEWAL_TIMEOUT
     }

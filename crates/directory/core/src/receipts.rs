@@ -97,9 +97,13 @@ impl Transaction<'_> {
         if is_newer {
             key.write(self.state, &receipt);
         }
+        self.record_process(caller);
+        Ok(true)
+    }
+
+    pub(crate) fn record_process(&mut self, caller: Caller) {
         let (connection, renewal_time) = (caller.connection, self.host.read_term_clock());
         self.leader.processes.insert(caller.relay, RelayProcess { connection, renewal_time });
-        Ok(true)
     }
 
     /// Raises a relay's stored receipt to `receipt`, which `witness` has got from that relay.

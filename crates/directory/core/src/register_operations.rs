@@ -83,7 +83,6 @@ impl Transaction<'_> {
         match (*operation, current) {
             (RegisterOperation::Claim(_), Some(register)) if register.claim.is_some() => {
                 conditions.is_lease_over = self.is_lease_over(register.route.home, account)?;
-                self.set_unknown_departures(register.route.home, true)?;
             }
             (RegisterOperation::CommitMove { route, .. }, Some(register)) if route.standby => {
                 conditions.is_home_closing = standby_moves == StandbyMoves::Allowed

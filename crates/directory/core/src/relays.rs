@@ -41,7 +41,12 @@ impl Transaction<'_> {
             Some(Admission::Decommissioned) => Err(RequestError::Decommissioned(relay)),
             None if admission != Admission::Admitted => Err(RequestError::UnknownRelay(relay)),
             None if has_small_order(&relay.0) => Err(RequestError::SmallOrderId(relay)),
-            _ => self.write_relay(RelayRow { relay, admission, descriptor: None }),
+            current => {
+                if current == Some(Admission::Admitted) {
+                    self.record_possible_start(relay)?;
+                }
+                self.write_relay(RelayRow { relay, admission, descriptor: None })
+            }
         }
     }
 

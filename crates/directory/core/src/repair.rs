@@ -5,10 +5,10 @@ use std::time::Duration;
 
 use vireo_protocol::directory::{
     Admission, Change, GENERATION_SHIFT, MAX_LISTED_RELAY_COUNT, MAX_RELAY_COUNT, RelaySnapshot,
-    RepairStage, RepairStatus, ReportId, Request,
+    RepairStage, RepairStatus, ReportId, Request, SetAdmission,
 };
 use vireo_protocol::takeover::{
-    DeclareLoss, EPOCHS_PER_GENERATION, Loss, REPAIR_EPOCH_STEP, TakeoverPhase,
+    DeclareLoss, EPOCHS_PER_GENERATION, REPAIR_EPOCH_STEP, StartTakeover, TakeoverPhase,
 };
 use vireo_protocol::{CommittedRoute, Register, RelayId, Signed, Verified};
 use vireo_state::{ReadError, RowSource, ScanLimit};
@@ -29,34 +29,40 @@ pub fn read_repair(source: &mut (impl RowSource + ?Sized)) -> Result<Option<Repo
 /// Fails if `request` must wait for a repair.
 pub fn check_request(source: &mut impl RowSource, request: &Request) -> Result<(), RequestError> {
     let Some(report) = read_repair(source)? else { return Ok(()) };
-    // The start of an erased relay waits for each skipped one, which may be its mirror.
-    let is_loss_of_skipped_relay = match request {
-        &Request::DeclareLoss(DeclareLoss { relay, loss: Loss::RelayAndMirrors }) => {
-            read_skipped_relays(source)?.is_some_and(|relays| relays.contains(&relay))
-                && REPORTS.join(&relay.0).read(source)? != Some(report)
+    let is_about_missing_relay = match *request {
+        Request::DeclareLoss(DeclareLoss { relay, .. })
+        | Request::StartTakeover(StartTakeover { relay, .. })
+        | Request::SetAdmission(SetAdmission { relay, .. }) => {
+            REPORTS.join(&relay.0).read(source)? != Some(report)
         }
         _ => false,
     };
-    let is_needed_for_start = is_loss_of_skipped_relay
-        || matches!(
-            request,
-            Request::ReadRelay(_)
-                | Request::ListRelays(_)
-                | Request::PublishDescriptor(_)
-                | Request::ReadMirrorRegister(_)
-                | Request::MirrorOperation(_)
-                | Request::RecordTail(_)
-                | Request::ReadReceipts(_)
-                | Request::ListSkippedRelays(_)
-        );
+    let is_needed_for_start_or_export = matches!(
+        request,
+        Request::ReadRelay(_)
+            | Request::ListRelays(_)
+            | Request::PublishDescriptor(_)
+            | Request::ReadMirrorRegister(_)
+            | Request::MirrorOperation(_)
+            | Request::RecordTail(_)
+            | Request::ReadReceipts(_)
+            | Request::ListAbsentRelays(_)
+            | Request::RecordDeviceList(_)
+            | Request::ReadTakeover(_)
+            | Request::ReadExport(_)
+            | Request::ReportExport(_)
+            | Request::ReadFallbackExporters(_)
+            | Request::SetExportConsent(_)
+            | Request::FinishExportReport(_)
+    );
     let is_allowed = !request.needs_current_history()
-        || matches!(request, Request::ListUnreportedRelays(_))
-        || (report.stage == RepairStage::Routes
-            && (is_needed_for_start || matches!(request, Request::RecordDeviceList(_))));
+        || matches!(request, Request::ListUnreportedRelays(_) | Request::ListRepairExports(_))
+        || is_about_missing_relay
+        || (report.stage == RepairStage::Routes && is_needed_for_start_or_export);
     is_allowed.then_some(()).ok_or(RequestError::Repairing)
 }
 
-/// Returns what `relay` must send. A relay that a repair has skipped still reports its routes.
+/// Returns what `relay` must send. A relay that the repair did not know, or took over, still reports its routes.
 pub fn read_requested_report(
     source: &mut impl RowSource,
     relay: RelayId,
@@ -68,13 +74,6 @@ pub fn read_requested_report(
     let is_requested = stage == RepairStage::Snapshots
         || (report.generation > 0 && REPORTS.join(&relay.0).read(source)? != Some(report));
     Ok(is_requested.then_some(report))
-}
-
-/// Returns the answer to [`vireo_protocol::directory::ListSkippedRelays`].
-pub fn read_skipped_relays(
-    source: &mut (impl RowSource + ?Sized),
-) -> Result<Option<Vec<RelayId>>, ReadError> {
-    SKIPPED_RELAYS.read(source)
 }
 
 impl Transaction<'_> {
@@ -98,33 +97,12 @@ impl Transaction<'_> {
         routes: &Verified<Vec<CommittedRoute>>,
     ) -> Result<usize, RequestError> {
         let is_late = read_repair(self.state)?.is_none();
-        Ok(self.store_routes(routes, |transaction, route, current| {
-            let is_allowed =
-                !is_late || transaction.can_report_late(caller, route.home, current)?;
-            if !is_allowed {
-                transaction.defer_route(caller, route)?;
-            }
-            Ok(is_allowed)
-        })?)
-    }
-
-    /// Stores each of `routes` that outranks its register, if `is_allowed` for it and the current route.
-    pub(crate) fn store_routes(
-        &mut self,
-        routes: &[CommittedRoute],
-        is_allowed: impl Fn(
-            &mut Self,
-            CommittedRoute,
-            Option<CommittedRoute>,
-        ) -> Result<bool, ReadError>,
-    ) -> Result<usize, ReadError> {
-        let is_late = read_repair(self.state)?.is_none();
         let (mut route_count, mut former_homes) = (0, BTreeSet::new());
-        for &route in routes {
+        for &route in routes.iter() {
             let key = REGISTERS.join(&route.account.0);
             let current = key.read(self.state)?.map(|row| row.route);
             if current.is_some_and(|current| current.rank() >= route.rank())
-                || !is_allowed(self, route, current)?
+                || (is_late && !self.can_report_late(caller, route.home, current)?)
             {
                 continue;
             }
@@ -143,7 +121,13 @@ impl Transaction<'_> {
         let stage = head.repair_stage.unwrap_or(RepairStage::Routes);
         if report == (ReportId { generation: head.get_generation(), stage }) {
             self.get_admission(caller)?.ok_or(RequestError::UnknownRelay(caller))?;
-            REPORTS.join(&caller.0).write(self.state, &report);
+            let key = REPORTS.join(&caller.0);
+            if head.repair_stage.is_some() && key.read(self.state)? != Some(report) {
+                // They were decided because the report was missing, and could no longer be cancelled.
+                REPAIR_TAKEOVERS.join(&caller.0).delete(self.state);
+                PENDING_LOSSES.join(&caller.0).delete(self.state);
+            }
+            key.write(self.state, &report);
             // A restore must not take back a report, which the relay does not repeat.
             self.record_decision()?;
         }
@@ -153,52 +137,58 @@ impl Transaction<'_> {
     /// Returns the progress of the repair, if there is one.
     pub fn read_repair_status(&mut self) -> Result<Option<RepairStatus>, RequestError> {
         let Some(report) = read_repair(self.state)? else { return Ok(None) };
-        let (missing_relays, _) = self.list_missing_relays(report)?;
+        let missing_relays = self.list_missing_relays(report)?;
         Ok(Some(RepairStatus { report, missing_relays }))
     }
 
-    /// Ends the stage of a repair if no report is missing.
+    /// Starts the requested takeovers of a repair, and ends its stage if no report is missing.
     pub fn advance_repair(&mut self) -> Result<(), RequestError> {
         let Some(report) = read_repair(self.state)? else { return Ok(()) };
-        let (missing_relays, has_report) = self.list_missing_relays(report)?;
-        let has_waited = self.host.read_term_clock() >= RELAY_CONTACT_TIMEOUT;
-        if missing_relays.is_empty()
-            && (report.stage == RepairStage::Routes || (has_report && has_waited))
-        {
+        let missing_relays = self.list_missing_relays(report)?;
+        let may_end = match report.stage {
+            RepairStage::Snapshots => {
+                self.host.read_term_clock() >= RELAY_CONTACT_TIMEOUT
+                    && (self.has_evidence(report.generation)?
+                        || CONFIRMED_GENERATION.read(self.state)? == Some(report.generation))
+            }
+            RepairStage::Routes => {
+                missing_relays.iter().try_for_each(|&relay| self.assign_repair_takeover(relay))?;
+                true
+            }
+        };
+        if may_end && missing_relays.is_empty() {
             self.end_repair_stage(report)?;
         }
         Ok(())
     }
 
-    /// Ends the stage of `report` with the reports that have arrived, unless it has ended.
-    pub fn end_repair_stage(&mut self, report: ReportId) -> Result<(), RequestError> {
-        if read_repair(self.state)? != Some(report) {
-            return Ok(());
+    /// Handles [`vireo_protocol::directory::ConfirmRelays`].
+    pub fn confirm_relays(&mut self, report: ReportId) {
+        CONFIRMED_GENERATION.write(self.state, &report.generation);
+    }
+
+    pub(crate) fn end_repair_stage(&mut self, report: ReportId) -> Result<(), RequestError> {
+        let mut absent_relays = Vec::new();
+        for RelayRow { relay, .. } in self.list_relay_rows()? {
+            absent_relays.extend(self.read_repair_takeover(relay)?.map(|_| relay));
         }
+        absent_relays.truncate(MAX_LISTED_RELAY_COUNT);
         let repair_stage = (report.stage == RepairStage::Snapshots).then_some(RepairStage::Routes);
         let head = HistoryHead { repair_stage, ..read_head(self.state)? };
         self.advance_head(head, head.sequence + 1);
         if repair_stage.is_none() {
-            self.append_audit_entry(
-                None,
-                "repair-finished",
-                format_args!("generation {}", report.generation),
-            )?;
+            absent_relays.clear();
+            let subject = format_args!("generation {}", report.generation);
+            self.append_audit_entry(None, "repair-finished", subject)?;
             for row in self.list_relay_rows()? {
-                // The destinations and the exporter report for a complete takeover, whose copy may be deleted.
-                let is_complete = self.read_takeover(row.relay)?.phase == TakeoverPhase::Complete;
-                let hold = if is_complete { ExportHold::Waiting } else { ExportHold::Unreported };
-                EXPORT_HOLDS.join(&row.relay.0).write(self.state, &hold);
+                REPAIR_TAKEOVERS.join(&row.relay.0).delete(self.state);
+                REPAIR_MARKS.join(&row.relay.0).write(self.state, &RepairMark::Reported);
                 self.start_repair_epoch(row.relay)?;
             }
-        } else {
-            match self.list_missing_relays(report)? {
-                (relays, true) if relays.is_empty() => SKIPPED_RELAYS.delete(self.state),
-                (relays, _) => {
-                    SKIPPED_RELAYS.write(self.state, &relays);
-                    relays.into_iter().try_for_each(|relay| self.record_possible_start(relay))?;
-                }
-            }
+        }
+        match absent_relays.is_empty() && self.has_evidence(report.generation)? {
+            true => ABSENT_RELAYS.delete(self.state),
+            false => ABSENT_RELAYS.write(self.state, &absent_relays),
         }
         Ok(())
     }
@@ -220,27 +210,35 @@ impl Transaction<'_> {
         Ok(page.decode_rows()?.into_iter().map(|(_, row)| row).collect())
     }
 
-    /// Also returns whether any relay has finished `report`, and any has had data.
-    fn list_missing_relays(&mut self, report: ReportId) -> Result<(Vec<RelayId>, bool), ReadError> {
-        let (mut missing_relays, mut has_report) = (Vec::new(), false);
+    fn list_missing_relays(&mut self, report: ReportId) -> Result<Vec<RelayId>, ReadError> {
+        let mut missing_relays = Vec::new();
         for row in self.list_relay_rows()? {
-            let RelayRow { relay, admission, .. } = row;
-            let last_report = REPORTS.join(&relay.0).read(self.state)?;
-            let is_skipped = report.stage == RepairStage::Routes
-                && last_report.is_none_or(|last| last.generation != report.generation);
-            has_report |= last_report == Some(report);
-            if last_report != Some(report)
-                && !is_skipped
-                && (admission == Admission::Admitted || self.may_host_accounts(&row)?)
-                && self.read_takeover(relay)?.phase != TakeoverPhase::Complete
+            let is_covered = self.read_repair_takeover(row.relay)?.is_some_and(|takeover| {
+                takeover.has_report || report.stage == RepairStage::Snapshots
+            });
+            if REPORTS.join(&row.relay.0).read(self.state)? != Some(report)
+                && !is_covered
+                && self.must_report(&row)?
             {
-                missing_relays.push(relay);
+                missing_relays.push(row.relay);
             }
         }
         missing_relays.truncate(MAX_LISTED_RELAY_COUNT);
-        // Relays that were admitted after the backup are unknown until one with data reports.
-        has_report &= EVIDENCE_GENERATION.read(self.state)? == Some(report.generation);
-        Ok((missing_relays, has_report))
+        Ok(missing_relays)
+    }
+
+    /// The destinations and the exporter report for a complete takeover, whose copy may be deleted.
+    pub(crate) fn must_report(&mut self, row: &RelayRow) -> Result<bool, ReadError> {
+        Ok((row.admission == Admission::Admitted || self.may_host_accounts(row)?)
+            && self.read_takeover(row.relay)?.phase != TakeoverPhase::Complete)
+    }
+
+    /// Returns whether a relay with data has sent snapshots, and any has finished. Until then, the relays that
+    /// were admitted after the backup are unknown.
+    fn has_evidence(&mut self, generation: u64) -> Result<bool, ReadError> {
+        let page = REPORTS.scan(self.state, &[], ScanLimit::from_row_count(MAX_RELAY_COUNT))?;
+        Ok(EVIDENCE_GENERATION.read(self.state)? == Some(generation)
+            && page.decode_rows()?.iter().any(|(_, report)| report.generation == generation))
     }
 
     /// Returns false for a relay that is decommissioned or has never started.
@@ -248,7 +246,7 @@ impl Transaction<'_> {
         Ok(row.admission != Admission::Decommissioned
             && (row.descriptor.is_some()
                 || RECEIPTS.join(&row.relay.0).read(self.state)?.is_some()
-                || UNKNOWN_DEPARTURES.join(&row.relay.0).read(self.state)?.is_some()
+                || POSSIBLE_STARTS.join(&row.relay.0).read(self.state)?.is_some()
                 || self.read_mirrors(row.relay)?.epoch > 0))
     }
 
@@ -267,7 +265,7 @@ impl Transaction<'_> {
         home: RelayId,
         current: Option<CommittedRoute>,
     ) -> Result<bool, ReadError> {
-        // A skipped source has deleted its copy, so its destination still keeps the import.
+        // A source that reports late has deleted its copy, so its destination still keeps the import.
         if current.is_none_or(|current| current.home == caller) && self.is_report_missing(caller)? {
             return Ok(true);
         }
@@ -300,11 +298,6 @@ impl Transaction<'_> {
     /// whose commit the destination had not learned of.
     fn start_repair_epoch(&mut self, relay: RelayId) -> Result<(), ReadError> {
         let mut takeover = self.read_takeover(relay)?;
-        if takeover.exporter.is_some()
-            || (takeover.phase == TakeoverPhase::Returning && !takeover.follows_repair())
-        {
-            UNKNOWN_DEPARTURES.join(&relay.0).write(self.state, &0);
-        }
         takeover.epoch = self.compute_repair_epoch(takeover.epoch)?;
         takeover.silence_ms = 0;
         if let Some(exporter) = takeover.exporter {

@@ -1,19 +1,19 @@
-//! The cases of a repair that need a fork or a skipped relay. The simulator covers the others.
+//! The cases of a repair that need a fork or an absent relay. The simulator covers the others.
 
 use std::time::Duration;
 
 use vireo_protocol::directory::{
-    Admission, DirectoryEvidence, ReceiptUpdate, RelaySnapshot, RepairStage, ReportId,
-    ReportRollback,
+    Admission, DirectoryEvidence, ReceiptUpdate, RelaySnapshot, RepairStage, ReportRollback,
+    SetAdmission,
 };
 use vireo_protocol::mirror::MirrorOperation;
-use vireo_protocol::takeover::{DeclareLoss, ExportOffer, Loss, TakeoverPhase};
+use vireo_protocol::takeover::{DeclareLoss, ExportOffer, Loss, StartTakeover, TakeoverPhase};
 use vireo_protocol::{
-    CommittedRoute, Receipt, RegisterOperation, RelayDescriptor, Route, SecretKey, Signed, Verify,
+    CommittedRoute, Receipt, RelayDescriptor, RelayId, Route, SecretKey, Signed, Verify,
 };
 use vireo_state::{Keyspace, MemoryState};
 
-use crate::rows::{EXPORT_CONSENTS, FALLBACK_EXPORTERS, POLICY_EXPORTS, PolicyExport};
+use crate::rows::*;
 use crate::tests::{TestDirectory, create_key};
 use crate::*;
 
@@ -33,7 +33,7 @@ fn revocation_outranks_whatever_the_relay_did_before_the_detection() {
     let forked_evidence = directory.read_evidence();
     directory.present_evidence(&evidence);
     directory.present_evidence(&forked_evidence);
-    directory.skip_reports();
+    directory.finish_repair();
     let (admission, register) =
         queries::read_mirror_register(&mut directory.state, caller.relay).unwrap().unwrap();
     assert_eq!((admission, register.epoch), (Admission::Revoked, 10));
@@ -51,7 +51,7 @@ fn evidence_that_was_withheld_from_a_repair_is_void() {
     let withheld_evidence = directory.read_evidence();
     directory.restore_backup(backup.clone());
     directory.present_evidence(&evidence);
-    directory.skip_reports();
+    directory.finish_repair();
     directory.run_request(|transaction| transaction.set_admission(relay, Admission::Revoked));
 
     directory.present_evidence(&withheld_evidence);
@@ -61,15 +61,15 @@ fn evidence_that_was_withheld_from_a_repair_is_void() {
     for evidence in [&withheld_evidence, &evidence, &withheld_evidence] {
         directory.present_evidence(evidence);
     }
-    directory.skip_reports();
+    directory.finish_repair();
     let record = queries::read_relay(&mut directory.state, relay).unwrap().unwrap();
     assert_eq!((record.admission, record.is_closing), (Admission::Revoked, true));
 }
 
 #[test]
-fn skipped_relay_restores_only_its_own_routes_and_only_until_it_has_reported() {
+fn unknown_relay_restores_only_its_own_routes_and_only_until_it_has_reported() {
     let mut directory = TestDirectory::with_relays();
-    let [former_home, skipped] = [0, 1].map(|index| create_caller(index).relay);
+    let [former_home, unknown] = [0, 1].map(|index| create_caller(index).relay);
     let account_key = create_key(20);
     let first_route = Route::new(account_key.to_id(), former_home);
     let restore_route = |directory: &mut TestDirectory, caller, route| {
@@ -81,23 +81,23 @@ fn skipped_relay_restores_only_its_own_routes_and_only_until_it_has_reported() {
     directory.run_request(|transaction| transaction.start_term(Some(2), false));
     let mut report = read_repair(&mut directory.state).unwrap().unwrap();
     assert_eq!(restore_route(&mut directory, former_home, first_route), 1);
-    directory.skip_reports();
+    directory.finish_repair_without_relays();
     let read_takeover = |directory: &mut TestDirectory| {
         directory.run_request(|transaction| Ok(transaction.read_takeover(former_home)?))
     };
     let epoch = read_takeover(&mut directory).epoch;
     directory.run_request(|transaction| transaction.finish_return(former_home, epoch));
 
-    let route = first_route.move_to(skipped);
+    let route = first_route.move_to(unknown);
     assert_eq!(restore_route(&mut directory, create_caller(2).relay, route), 0);
     assert_eq!(read_takeover(&mut directory).phase, TakeoverPhase::Inactive);
-    assert_eq!(restore_route(&mut directory, skipped, route), 1);
+    assert_eq!(restore_route(&mut directory, unknown, route), 1);
     assert_eq!(read_takeover(&mut directory).phase, TakeoverPhase::Returning);
 
     report.stage = RepairStage::Routes;
-    assert_eq!(read_requested_report(&mut directory.state, skipped), Ok(Some(report)));
-    directory.run_request(|transaction| transaction.finish_report(skipped, report));
-    assert_eq!(restore_route(&mut directory, skipped, route.move_to(skipped)), 0);
+    assert_eq!(read_requested_report(&mut directory.state, unknown), Ok(Some(report)));
+    directory.run_request(|transaction| transaction.finish_report(unknown, report));
+    assert_eq!(restore_route(&mut directory, unknown, route.move_to(unknown)), 0);
 }
 
 #[test]
@@ -116,7 +116,7 @@ fn restored_receipt_of_a_withdrawn_boot_is_replaced_by_the_evidence() {
 
     directory.restore_backup(backup);
     directory.present_evidence(&evidence);
-    directory.skip_reports();
+    directory.finish_repair();
     let renewal = directory.run_request(|transaction| transaction.renew_lease(caller, None));
     assert_eq!((renewal.receipt, renewal.withdrawn_boot_ids), (Some(expected), vec![5]));
 }
@@ -146,7 +146,7 @@ fn repair_waits_for_a_relay_that_only_a_snapshot_names() {
 fn forced_bootstrap_of_a_store_without_a_group_starts_one_repair() {
     let mut directory = TestDirectory::with_claim();
     directory.run_request(|transaction| transaction.start_term(Some(1), true));
-    directory.skip_reports();
+    directory.finish_repair();
     directory.run_request(|transaction| transaction.start_term(Some(1), true));
     assert_eq!(read_repair(&mut directory.state), Ok(None));
 }
@@ -164,55 +164,92 @@ fn repair_waits_for_a_revoked_relay_unless_it_has_never_started() {
 }
 
 #[test]
-fn return_waits_for_a_skipped_relay_without_a_known_start() {
-    for is_lost in [false, true] {
-        let mut directory = TestDirectory::with_relays();
-        let [home, skipped] = [0, 1].map(|index| create_caller(index).relay);
-        let set_admission = |directory: &mut TestDirectory, relay, admission| {
-            directory.run_request(|transaction| transaction.set_admission(relay, admission));
-        };
-        let find_blocker = |directory: &mut TestDirectory| {
-            directory.run_request(|transaction| Ok(transaction.find_return_blocker(home)?))
-        };
-        directory.run_request(|transaction| transaction.start_term(Some(2), true));
-        let report = read_repair(&mut directory.state).unwrap().unwrap();
-        directory.skip_reports();
-        directory.run_request(|transaction| transaction.report_lease_gap(home));
-        // A relay that is admitted after the repair blocks no return.
-        set_admission(&mut directory, create_caller(3).relay, Admission::Admitted);
-        for admission in [Admission::Admitted, Admission::Revoked] {
-            set_admission(&mut directory, skipped, admission);
-            assert_eq!(find_blocker(&mut directory), Some(RequestError::ReturnHeld(skipped)));
-        }
+fn repair_waits_for_a_relay_without_a_known_start_also_after_its_revocation() {
+    let mut directory = TestDirectory::with_relays();
+    let [reported, absent] = [0, 1].map(|index| create_caller(index).relay);
+    directory.run_request(|transaction| transaction.start_term(Some(2), true));
+    let report = read_repair(&mut directory.state).unwrap().unwrap();
+    directory.run_request(|transaction| transaction.finish_report(reported, report));
+    directory.run_request(|transaction| transaction.set_admission(absent, Admission::Revoked));
+    assert_eq!(directory.list_missing_relays(), [absent]);
 
-        if is_lost {
-            set_admission(&mut directory, skipped, Admission::Decommissioned);
-        } else {
-            let report = ReportId { stage: RepairStage::Routes, ..report };
-            directory.run_request(|transaction| transaction.finish_report(skipped, report));
+    // It has no mirror, and still connects.
+    directory.host.term_clock += RELAY_CONTACT_TIMEOUT;
+    directory.run_request(|transaction| transaction.record_refused_renewal(create_caller(1), None));
+    let mut transaction = directory.begin_transaction();
+    assert_eq!(transaction.start_takeover(absent, None), Err(RequestError::NotExportable(absent)));
+    assert_eq!(transaction.declare_relay_lost(absent), Ok(Some(LOSS_DELAY)));
+    assert_eq!(directory.list_missing_relays(), [absent]);
+    directory.run_request(|transaction| transaction.advance_pending_losses(LOSS_DELAY));
+    assert_eq!(directory.list_missing_relays(), []);
+}
+
+#[test]
+fn repair_accepts_decisions_only_about_a_relay_without_a_report() {
+    let mut directory = TestDirectory::with_relays();
+    let relays @ [reported, _] = [0, 1].map(|index| create_caller(index).relay);
+    directory.run_request(|transaction| transaction.start_term(Some(2), true));
+    for _stage in 0..2 {
+        let report = read_repair(&mut directory.state).unwrap().unwrap();
+        directory.run_request(|transaction| transaction.finish_report(reported, report));
+        for (relay, expected) in relays.into_iter().zip([false, true]) {
+            for request in [
+                DeclareLoss { relay, loss: Loss::RelayAndMirrors }.into(),
+                StartTakeover { relay, exporter: None }.into(),
+                SetAdmission { relay, is_admitted: false }.into(),
+            ] {
+                assert_eq!(check_request(&mut directory.state, &request).is_ok(), expected);
+            }
         }
-        assert_eq!(find_blocker(&mut directory), None);
+        directory.finish_stage();
     }
 }
 
 #[test]
-fn repair_accepts_only_the_loss_of_a_skipped_relay_without_a_report() {
-    let mut directory = TestDirectory::with_relays();
-    let relays @ [reported, skipped] = [0, 1].map(|index| create_caller(index).relay);
-    let check_losses = |directory: &mut TestDirectory| {
-        let requests =
-            relays.map(|relay| DeclareLoss { relay, loss: Loss::RelayAndMirrors }.into());
-        requests.map(|request| check_request(&mut directory.state, &request).is_ok())
-    };
+fn store_in_which_the_earlier_release_has_skipped_a_relay_starts_one_repair() {
+    let [reported, skipped] = [0, 1].map(|index| create_caller(index).relay);
+    // Without a mark, the skipped relay has ended its return before its report.
+    for (mark, expected) in
+        [(Some(RepairMark::Unreported), true), (None, true), (Some(RepairMark::Waiting), false)]
+    {
+        let mut directory = TestDirectory::with_relays();
+        directory.run_request(|transaction| transaction.start_term(Some(2), true));
+        directory.finish_repair();
+        let state = &mut directory.state;
+        REPAIR_MARKS.join(&reported.0).write(state, &RepairMark::Unreported);
+        REPAIR_MARKS.join(&skipped.0).delete(state);
+        mark.inspect(|mark| REPAIR_MARKS.join(&skipped.0).write(state, mark));
+        REPORTS.join(&skipped.0).delete(state);
+        ABSENT_RELAYS.write(state, &vec![skipped]);
+        directory.run_request(|transaction| transaction.start_term(Some(2), true));
+        assert_eq!(directory.list_missing_relays().contains(&skipped), expected);
+        if expected {
+            directory.finish_repair();
+            directory.run_request(|transaction| transaction.start_term(Some(2), true));
+            assert_eq!(read_repair(&mut directory.state), Ok(None));
+        }
+    }
+}
+
+#[test]
+fn copy_of_a_relay_whose_renewals_a_repair_refuses_finds_it_running() {
+    let (mut directory, caller) = (TestDirectory::with_relays(), create_caller(0));
+    let copy = Caller { connection: ConnectionId(9), ..caller };
+    let receipt = directory.store_receipt(5, 1);
+    directory.restore_backup(directory.state.clone());
     directory.run_request(|transaction| transaction.start_term(Some(2), true));
-    let report = read_repair(&mut directory.state).unwrap().unwrap();
-    directory.run_request(|transaction| transaction.finish_report(reported, report));
-    assert_eq!(check_losses(&mut directory), [false, false]);
-    directory.run_request(|transaction| transaction.end_repair_stage(report));
-    assert_eq!(check_losses(&mut directory), [false, true]);
-    let report = ReportId { stage: RepairStage::Routes, ..report };
-    directory.run_request(|transaction| transaction.finish_report(skipped, report));
-    assert_eq!(check_losses(&mut directory), [false, false]);
+    directory.finish_stage();
+    let other_boot = Signed { record: Receipt { boot_id: 6, ..*receipt }, ..receipt };
+    for (caller, receipt) in [(caller, receipt), (copy, other_boot)] {
+        let update = Some(ReceiptUpdate { receipt, expected: None });
+        directory.run_request(|transaction| transaction.record_refused_renewal(caller, update));
+    }
+    for (caller, expected) in [(caller, false), (copy, true)] {
+        let result = directory.run_request(|transaction| {
+            transaction.apply_mirror_operation(caller, MirrorOperation::Read)
+        });
+        assert_eq!(result.has_running_copy, expected);
+    }
 }
 
 #[test]
@@ -237,7 +274,7 @@ fn lost_receipt_starts_a_repair_that_keeps_the_highest_one_of_no_withdrawn_boot(
     for page in [new_page, old_page, withdrawn_page] {
         directory.run_request(|transaction| transaction.restore_receipts(&page));
     }
-    directory.skip_reports();
+    directory.finish_repair();
     let renewal = directory.run_request(|transaction| transaction.renew_lease(caller, None));
     assert_eq!(renewal.receipt, Some(expected));
 }
@@ -274,7 +311,7 @@ fn repair_restores_the_newest_descriptor_consents_and_policy_export() {
         directory.run_request(|transaction| transaction.start_term(Some(2), true));
         directory.present_evidence(&evidence);
         directory.present_evidence(&old_evidence);
-        directory.skip_reports();
+        directory.finish_repair();
         for key in [b"r", b"E", b"F", b"T"].map(|prefix| [&prefix[..], &relay.0].concat()) {
             let [actual, expected] =
                 [&directory.state, &expected].map(|state| state.rows(Keyspace::Queues));
@@ -308,7 +345,7 @@ fn any_client_restores_a_route_only_if_no_relay_can_serve_the_stored_one() {
         directory.run_request(|transaction| transaction.restore_routes(device, &routes))
     };
     directory.run_request(|transaction| transaction.start_term(Some(2), true));
-    directory.skip_reports();
+    directory.finish_repair_without_relays();
     assert_eq!(restore_route(&mut directory, first_route), 1);
     assert_eq!(restore_route(&mut directory, first_route.move_to(second_home)), 0);
     directory.run_request(|transaction| {
@@ -359,7 +396,7 @@ fn former_home_restores_the_route_that_has_left_it_also_after_the_repair() {
         .map(|route| CommittedRoute::sign(account_key.sign(key.to_id(), route), &key));
     let routes = routes.to_vec().verify(key.to_id()).unwrap();
     directory.run_request(|transaction| transaction.start_term(Some(2), true));
-    directory.skip_reports();
+    directory.finish_repair_without_relays();
     assert_eq!(
         directory.run_request(|transaction| transaction.restore_routes(former_home, &routes)),
         2
@@ -367,7 +404,7 @@ fn former_home_restores_the_route_that_has_left_it_also_after_the_repair() {
 }
 
 #[test]
-fn skipped_source_restores_an_unregistered_account_after_the_report_of_its_destination() {
+fn unknown_source_restores_an_unregistered_account_after_the_report_of_its_destination() {
     let mut directory = TestDirectory::with_relays();
     let [source, destination] = [0, 1].map(|index| create_caller(index).relay);
     let (key, account_key) = (create_federation_key(), create_key(20));
@@ -375,52 +412,10 @@ fn skipped_source_restores_an_unregistered_account_after_the_report_of_its_desti
     let routes = vec![CommittedRoute::sign(account_key.sign(key.to_id(), route), &key)];
     let routes = routes.verify(key.to_id()).unwrap();
     directory.run_request(|transaction| transaction.start_term(Some(2), true));
-    directory.skip_reports();
+    directory.finish_repair_without_relays();
     let report = read_requested_report(&mut directory.state, destination).unwrap().unwrap();
     directory.run_request(|transaction| transaction.finish_report(destination, report));
     assert_eq!(directory.run_request(|transaction| transaction.restore_routes(source, &routes)), 1);
-}
-
-#[test]
-fn home_that_has_missed_a_lost_recovery_returns_only_after_the_report_of_a_skipped_relay() {
-    for has_acknowledged in [false, true] {
-        let mut directory = TestDirectory::with_relays();
-        let ([skipped, home], key) = ([0, 1].map(create_caller), create_federation_key());
-        let route = Route::new(create_key(20).to_id(), home.relay);
-        let sign_route = |route| create_key(20).sign(key.to_id(), route);
-        let apply = |directory: &mut TestDirectory, caller: Caller, operations: &[_]| {
-            let operations = prepare_operations(&key, operations.to_vec());
-            directory
-                .run_request(|transaction| transaction.apply_operations(caller.relay, operations));
-        };
-        directory.store_receipt(1, 1);
-        apply(&mut directory, home, &[RegisterOperation::Create(sign_route(route))]);
-        let backup = directory.state.clone();
-        let claim = RegisterOperation::Claim(sign_route(route.recover_at(skipped.relay)));
-        apply(&mut directory, skipped, &[claim; 2]);
-        if has_acknowledged {
-            let operation =
-                RegisterOperation::AcknowledgeClaim { account: route.account, version: 2 };
-            apply(&mut directory, home, &[operation]);
-        }
-        directory.run_request(|transaction| transaction.renew_lease(home, None));
-        let evidence = directory.read_evidence();
-
-        directory.restore_backup(backup);
-        directory.present_evidence(&evidence);
-        directory.skip_reports();
-        // The directory knows all about a claim after the repair.
-        let claim = RegisterOperation::Claim(sign_route(route.recover_at(create_caller(2).relay)));
-        apply(&mut directory, create_caller(2), &[claim; 2]);
-        let mut transaction = directory.begin_transaction();
-        let epoch = transaction.read_takeover(home.relay).unwrap().epoch;
-        let expected = (!has_acknowledged).then_some(RequestError::ReturnHeld(skipped.relay));
-        assert_eq!(transaction.finish_return(home.relay, epoch).err(), expected);
-        let report = ReportId { generation: 1, stage: RepairStage::Routes };
-        transaction.finish_report(skipped.relay, report).unwrap();
-        transaction.finish_return(home.relay, epoch).unwrap();
-        assert!(transaction.renew_lease(home, None).unwrap().lease_ms.is_some());
-    }
 }
 
 #[test]
@@ -513,11 +508,40 @@ impl TestDirectory {
         });
     }
 
-    fn skip_reports(&mut self) {
-        for _stage in 0..2 {
-            let report = read_repair(&mut self.state).unwrap().expect("a repair has started");
-            self.run_request(|transaction| transaction.end_repair_stage(report));
-        }
+    /// Ends the repair with an empty report of each missing relay.
+    fn finish_repair(&mut self) {
+        self.finish_stage();
+        self.finish_stage();
+        assert_eq!(read_repair(&mut self.state), Ok(None));
+    }
+
+    fn finish_stage(&mut self) {
+        self.host.term_clock += RELAY_CONTACT_TIMEOUT;
+        self.run_request(|transaction| {
+            let status = transaction.read_repair_status()?.expect("a repair has started");
+            for relay in status.missing_relays {
+                transaction.finish_report(relay, status.report)?;
+            }
+            transaction.confirm_relays(status.report);
+            transaction.advance_repair()
+        });
+    }
+
+    /// Ends the repair as one that has not known the callers 0 and 1.
+    fn finish_repair_without_relays(&mut self) {
+        self.finish_repair();
+        (0..2)
+            .for_each(|index| REPORTS.join(&create_caller(index).relay.0).delete(&mut self.state));
+    }
+
+    fn list_missing_relays(&mut self) -> Vec<RelayId> {
+        self.run_request(|transaction| {
+            transaction.advance_repair()?;
+            Ok(transaction
+                .read_repair_status()?
+                .map(|status| status.missing_relays)
+                .unwrap_or_default())
+        })
     }
 }
 

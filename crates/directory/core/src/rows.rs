@@ -49,12 +49,13 @@ pub(crate) const SNAPSHOTS: Key<SnapshotRow> = Key::new(prefixes::SNAPSHOTS);
 pub(crate) const SNAPSHOT_SEQUENCES: Key<u64> = Key::new(prefixes::SNAPSHOT_SEQUENCES);
 pub(crate) const SNAPSHOT_EXTENSIONS: Key<SnapshotExtension> =
     Key::new(prefixes::SNAPSHOT_EXTENSIONS);
-pub(crate) const EXPORT_HOLDS: Key<ExportHold> = Key::new(prefixes::EXPORT_HOLDS);
+pub(crate) const REPAIR_MARKS: Key<RepairMark> = Key::new(prefixes::REPAIR_MARKS);
+pub(crate) const REPAIR_TAKEOVERS: Key<RepairTakeover> = Key::new(prefixes::REPAIR_TAKEOVERS);
+pub(crate) const CONFIRMED_GENERATION: Key<u64> = Key::new(prefixes::CONFIRMED_GENERATION);
 pub(crate) const REPORTS: Key<ReportId> = Key::new(prefixes::REPORTS);
-pub(crate) const UNKNOWN_DEPARTURES: Key<u64> = Key::new(prefixes::UNKNOWN_DEPARTURES);
+pub(crate) const POSSIBLE_STARTS: Key<u64> = Key::new(prefixes::POSSIBLE_STARTS);
 pub(crate) const EVIDENCE_GENERATION: Key<u64> = Key::new(prefixes::EVIDENCE_GENERATION);
-pub(crate) const SKIPPED_RELAYS: Key<Vec<RelayId>> = Key::new(prefixes::SKIPPED_RELAYS);
-pub(crate) const DEFERRED_ROUTES: Key<(u64, CommittedRoute)> = Key::new(prefixes::DEFERRED_ROUTES);
+pub(crate) const ABSENT_RELAYS: Key<Vec<RelayId>> = Key::new(prefixes::ABSENT_RELAYS);
 pub(crate) const SILENT_RELAYS: Key<()> = Key::new(prefixes::SILENT_RELAYS);
 pub(crate) const EARLY_REPORTS: Key<u64> = Key::new(prefixes::EARLY_REPORTS);
 pub(crate) const AUDIT_LOG: Key<AuditEntry> = Key::new(prefixes::AUDIT_LOG);
@@ -181,17 +182,29 @@ pub(crate) struct SnapshotExtension {
     pub export_consents: BTreeMap<RelayId, bool>,
     pub fallback_exporters: Vec<Signed<ExportOffer>>,
     pub policy_export: Option<PolicyExport>,
-    pub departure_generation: Option<u64>,
+    pub possible_start: Option<u64>,
 }
 
-/// Whether the export of a relay that has not served since a repair may release accounts.
+/// Marks a relay that has not returned since a repair.
 #[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) enum ExportHold {
-    /// No exporter has reported the relay's routes.
+pub(crate) enum RepairMark {
+    /// From release ae6e30d: no exporter has reported the relay's routes.
     Unreported,
-    /// Only the reports of other relays may be missing.
+    /// From that release: an exporter has, or the takeover was complete.
     Waiting,
-    Released,
+    Reported,
+}
+
+/// A takeover of a relay for which a repair waits.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub(crate) struct RepairTakeover {
+    pub generation: u64,
+    /// The one that the operator has named.
+    pub exporter: Option<RelayId>,
+    /// Whether this repair has given it an exporter.
+    pub is_assigned: bool,
+    /// Whether the exporter has reported the relay's routes.
+    pub has_report: bool,
 }
 
 /// A claim that the claimed home has not acknowledged.

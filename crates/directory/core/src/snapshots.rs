@@ -158,9 +158,8 @@ impl Transaction<'_> {
         key.write(self.state, &presented);
         EXPORT_CONSENTS.join(&relay.0).write(self.state, &presented.export_consents);
         FALLBACK_EXPORTERS.join(&relay.0).write(self.state, &presented.fallback_exporters);
-        match presented.departure_generation {
-            Some(generation) => UNKNOWN_DEPARTURES.join(&relay.0).write(self.state, &generation),
-            None => UNKNOWN_DEPARTURES.join(&relay.0).delete(self.state),
+        if let Some(value) = presented.possible_start {
+            POSSIBLE_STARTS.join(&relay.0).write(self.state, &value);
         }
         match presented.policy_export {
             Some(export) => POLICY_EXPORTS.join(&relay.0).write(self.state, &export),
@@ -184,7 +183,7 @@ impl Transaction<'_> {
             descriptor: RELAYS.join(&relay.0).read(self.state)?.and_then(|row| row.descriptor),
             export_consents: EXPORT_CONSENTS.join(&relay.0).read(self.state)?.unwrap_or_default(),
             fallback_exporters: self.read_fallback_exporters(relay)?,
-            departure_generation: UNKNOWN_DEPARTURES.join(&relay.0).read(self.state)?,
+            possible_start: POSSIBLE_STARTS.join(&relay.0).read(self.state)?,
             policy_export: POLICY_EXPORTS.join(&relay.0).read(self.state)?,
         };
         let has_changed = extension != previous

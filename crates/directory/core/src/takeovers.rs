@@ -10,15 +10,15 @@ use vireo_state::{ReadError, ScanLimit};
 
 use crate::exporters::find_last_mirrored_segment;
 use crate::rows::{
-    DEPOSITS, EXPORT_HOLDS, EXPORTS, MIRROR_REGISTERS, POLICY_EXPORTS, PolicyExport, RELAYS,
+    DEPOSITS, EXPORTS, MIRROR_REGISTERS, POLICY_EXPORTS, PolicyExport, RELAYS, REPAIR_MARKS,
     TAKEOVERS,
 };
-use crate::{RequestError, Transaction};
+use crate::{RequestError, Transaction, read_repair};
 
 impl Transaction<'_> {
     /// Adds `elapsed`, during which this leader has been committing, to the silence of each mirrored
     /// relay that neither renews its lease nor reports that it is running. Returns the takeovers that
-    /// this starts. Also replaces silent exporters, and resolves deferred routes and losses.
+    /// this starts. Also replaces silent exporters, and applies delayed losses.
     pub fn check_silence(
         &mut self,
         takeover_delay: Duration,
@@ -32,11 +32,9 @@ impl Transaction<'_> {
         }
         for (_, row) in RELAYS.scan(self.state, &[], RELAY_LIMIT)?.decode_rows()? {
             let relay = row.relay;
-            self.resolve_deferred_routes(relay)?;
             if row.admission == Admission::Decommissioned || self.is_renewing(relay) {
                 continue;
             }
-            self.resume_export(relay)?;
             let (mut takeover, register) = (self.read_takeover(relay)?, self.read_mirrors(relay)?);
             let timeout = if takeover.base.is_some() { EXPORTER_TIMEOUT } else { RENEWAL_TIMEOUT };
             if takeover
@@ -93,15 +91,15 @@ impl Transaction<'_> {
     ) -> Result<Takeover, RequestError> {
         let (takeover, register) = (self.read_takeover(relay)?, self.read_mirrors(relay)?);
         POLICY_EXPORTS.join(&relay.0).delete(self.state);
+        if let Some(report) = read_repair(self.state)? {
+            return self.request_takeover(report, relay, exporter);
+        }
         let exporter =
             exporter.or(takeover.exporter.filter(|&current| self.may_be_committing(current)));
         if exporter.is_some() && exporter == takeover.exporter {
             return Ok(takeover);
         }
-        self.check_silent(relay)?;
-        if !self.has_deposited_key(relay, &register)? {
-            return Err(RequestError::NotExportable(relay));
-        }
+        self.check_exportable(relay)?;
         let exporter = match exporter {
             Some(exporter) if self.can_export(exporter)? => exporter,
             Some(exporter) => return Err(RequestError::ExporterNotRunning(exporter)),
@@ -141,7 +139,8 @@ impl Transaction<'_> {
                 // base, and a repair forgets whether any has.
                 if takeover.lost_mirrors.len() > previous_count
                     && takeover.remaining_count.is_none()
-                    && EXPORT_HOLDS.join(&relay.0).read(self.state)?.is_none()
+                    && REPAIR_MARKS.join(&relay.0).read(self.state)?.is_none()
+                    && read_repair(self.state)?.is_none()
                     && let Some(exporter) = takeover.exporter
                 {
                     let register = self.read_mirrors(relay)?;
@@ -162,9 +161,8 @@ impl Transaction<'_> {
         self.authorize_relay(caller)?;
         let takeover = self.read_takeover(caller)?;
         if (takeover.phase, takeover.epoch) == (TakeoverPhase::Returning, epoch) {
-            self.find_return_blocker(caller)?.map_or(Ok(()), Err)?;
             self.write_takeover(&Takeover { phase: TakeoverPhase::Inactive, ..takeover });
-            EXPORT_HOLDS.join(&caller.0).delete(self.state);
+            REPAIR_MARKS.join(&caller.0).delete(self.state);
         }
         Ok(())
     }
@@ -300,12 +298,17 @@ impl Transaction<'_> {
             && !(segment.has_masked_key() && self.read_fallback_exporters(relay)?.is_empty()))
     }
 
-    fn check_silent(&mut self, relay: RelayId) -> Result<(), RequestError> {
+    /// Fails unless `relay` is silent or revoked, and an exporter can read its copy.
+    pub(crate) fn check_exportable(&mut self, relay: RelayId) -> Result<(), RequestError> {
+        let register = self.read_mirrors(relay)?;
         match self.get_admission(relay)? {
             None => Err(RequestError::UnknownRelay(relay)),
             Some(Admission::Decommissioned) => Err(RequestError::Decommissioned(relay)),
             Some(Admission::Admitted) if self.is_renewing(relay) => {
                 Err(RequestError::NotSilent(relay))
+            }
+            _ if !self.has_deposited_key(relay, &register)? => {
+                Err(RequestError::NotExportable(relay))
             }
             _ => Ok(()),
         }
@@ -326,5 +329,5 @@ impl Transaction<'_> {
 /// A relay is silent once it has missed two renewals.
 pub(crate) const RENEWAL_TIMEOUT: Duration = Duration::from_millis(2500);
 /// A replacement repeats the restore, so an export that has begun outlasts a short interruption.
-const EXPORTER_TIMEOUT: Duration = Duration::from_secs(15);
+pub(crate) const EXPORTER_TIMEOUT: Duration = Duration::from_secs(15);
 const RELAY_LIMIT: ScanLimit = ScanLimit::from_row_count(MAX_RELAY_COUNT);

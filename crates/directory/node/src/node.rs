@@ -56,6 +56,9 @@ pub async fn run(config: DirectoryConfig, shutdown: CancellationToken) -> Result
         mirror.register_metrics(&mut registry);
         let check_readiness = move || {
             service.check_repaired().map_err(|error| error.detail)?;
+            if service.metrics.awaiting_relays.get() > 0 {
+                return Err(crate::MISSING_WITNESSES_DETAIL.to_owned());
+            }
             service
                 .replica
                 .subscribe_status()

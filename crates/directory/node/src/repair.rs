@@ -9,11 +9,14 @@ use parking_lot::Mutex;
 use tokio::time::{Instant, sleep};
 use vireo_directory_core::{
     Caller, RELAY_CONTACT_TIMEOUT, RequestError, Transaction, check_request, is_rollback_evidence,
-    queries, read_receipt, read_receipt_page, read_repair, read_requested_report,
-    read_skipped_relays, read_snapshot_sequence,
+    queries, read_absent_relays, read_receipt, read_receipt_page, read_repair,
+    read_requested_report, read_snapshot_sequence,
 };
 use vireo_protocol::directory::*;
-use vireo_protocol::{ApiError, ErrorCode, RelayId, Signed, Verify, decode, encode};
+use vireo_protocol::takeover::TakeoverId;
+use vireo_protocol::{
+    ApiError, ErrorCode, RegisterOperation, RelayId, Signed, Verify, decode, encode,
+};
 use vireo_replication::{Bootstrap, ReplicationError, read_bootstrap_request};
 use vireo_storage::Urgency::{Immediate, Lazy};
 use vireo_storage::{Reader, read_checked_file, write_checked_file};
@@ -84,9 +87,12 @@ impl Service {
             logged_report = report;
             self.metrics.repairing.set(report.is_some().into());
             if report.is_some() {
+                let advance = |transaction: &mut Transaction| {
+                    transaction.advance_pending_losses(MONITOR_INTERVAL)?;
+                    transaction.advance_repair()
+                };
                 // It fails on a follower.
-                let _ =
-                    self.run_on_leader(Immediate, |transaction| transaction.advance_repair()).await;
+                let _ = self.run_on_leader(Immediate, advance).await;
             }
         }
     }
@@ -190,6 +196,12 @@ impl Service {
                     .await
                     .map(Response::ApplyOperations)
             }
+            Request::RenewLease(RenewLease(update)) => {
+                let record = move |transaction: &mut Transaction| {
+                    transaction.record_refused_renewal(caller, update)
+                };
+                Err(self.run_on_leader(Immediate, record).await.err()?)
+            }
             Request::ProbePeerPort(_) => self.dispatch_request(caller, request).await,
             _ => return None,
         })
@@ -221,6 +233,18 @@ impl Service {
     ) -> Result<OperationResult, ApiError> {
         self.run_on_leader(Immediate, move |transaction| {
             transaction.abort_move_to(caller.relay, request)
+        })
+        .await
+    }
+
+    pub async fn register_only_route(
+        &self,
+        caller: Caller,
+        RegisterOnlyRoute(route): RegisterOnlyRoute,
+    ) -> Result<OperationResult, ApiError> {
+        let operation = RegisterOperation::Create(route).verify(self.key.to_id())?;
+        self.run_on_leader(Immediate, move |transaction| {
+            transaction.register_only_route(caller.relay, operation.into())
         })
         .await
     }
@@ -341,22 +365,40 @@ impl Service {
         .await
     }
 
-    pub async fn report_lease_gap(
-        &self,
-        caller: Caller,
-        _: ReportLeaseGap,
-    ) -> Result<(), ApiError> {
-        self.run_on_leader(Immediate, move |transaction| transaction.report_lease_gap(caller.relay))
-            .await
+    /// A relay sends it only if a repair has skipped others, which this release never does.
+    pub async fn report_lease_gap(&self, _: Caller, _: ReportLeaseGap) -> Result<(), ApiError> {
+        Ok(())
     }
 
-    pub async fn list_skipped_relays(
+    pub async fn list_repair_exports(
+        &self,
+        caller: Caller,
+        _: ListRepairExports,
+    ) -> Result<Vec<TakeoverId>, ApiError> {
+        self.run_on_leader(Immediate, move |transaction| {
+            transaction.list_repair_exports(caller.relay)
+        })
+        .await
+    }
+
+    pub async fn finish_export_report(
+        &self,
+        caller: Caller,
+        request: FinishExportReport,
+    ) -> Result<bool, ApiError> {
+        self.run_on_leader(Immediate, move |transaction| {
+            transaction.finish_export_report(caller.relay, request)
+        })
+        .await
+    }
+
+    pub async fn list_absent_relays(
         &self,
         _: Caller,
-        _: ListSkippedRelays,
+        _: ListAbsentRelays,
     ) -> Result<Option<Vec<RelayId>>, ApiError> {
         self.confirm_leadership().await?;
-        self.read_applied(read_skipped_relays)
+        self.read_applied(read_absent_relays)
     }
 
     pub async fn read_repair_status(
@@ -371,15 +413,15 @@ impl Service {
         self.run_on_leader(Immediate, |transaction| transaction.read_repair_status()).await
     }
 
-    pub async fn skip_reports(
+    pub async fn confirm_relays(
         &self,
         caller: Caller,
-        SkipReports(report): SkipReports,
+        ConfirmRelays(report): ConfirmRelays,
     ) -> Result<(), ApiError> {
         self.authorize_administrator(caller)?;
-        let stage = format!("{:?}", report.stage).to_lowercase();
-        self.run_audited(caller, "skip-missing", stage, move |transaction| {
-            transaction.end_repair_stage(report)
+        self.run_audited(caller, "confirm-relays", String::new(), move |transaction| {
+            transaction.confirm_relays(report);
+            Ok(())
         })
         .await
     }

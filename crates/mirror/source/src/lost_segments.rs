@@ -6,7 +6,7 @@ use futures_util::future::join_all;
 use vireo_directory_client::DirectoryError;
 use vireo_mirror_rules::{LocalLog, StoredCopy, find_lost_segment};
 use vireo_protocol::RelayId;
-use vireo_protocol::directory::ListSkippedRelays;
+use vireo_protocol::directory::ListAbsentRelays;
 use vireo_protocol::mirror::{
     MirrorAddress, MirrorKind, MirrorOperation, MirrorRegister, MirrorRequest, MirrorResponse,
     SegmentSummary,
@@ -21,8 +21,8 @@ impl MirrorSource {
     /// With `needs_answers`, so does a standalone mirror that does not answer.
     ///
     /// If the store `needs_restore`, every directory node must answer too, and so must the relays that
-    /// last mirrored it or that the repair has skipped. Otherwise no relay is asked, because an invented
-    /// segment would block the start. An empty `register` is that of a new relay, unless reports were skipped.
+    /// last mirrored it or that the repair takes over. Otherwise no relay is asked, because an invented
+    /// segment would block the start. An empty `register` is that of a new relay, unless the repair has lacked snapshots.
     pub(crate) async fn append_lost_segments(
         &self,
         register: &MirrorRegister,
@@ -30,15 +30,15 @@ impl MirrorSource {
         needs_restore: bool,
         needs_answers: bool,
     ) -> Result<(), StartError> {
-        let skipped_mirrors = match needs_restore {
+        let absent_mirrors = match needs_restore {
             true => self
-                .list_skipped_mirrors()
+                .list_absent_mirrors()
                 .await
                 .map_err(|error| StartError::Wait(error.to_string()))?,
             false => None,
         };
         let needs_restore =
-            needs_restore && (skipped_mirrors.is_some() || !register.segments.is_empty());
+            needs_restore && (absent_mirrors.is_some() || !register.segments.is_empty());
         let federation = self.options.directory.get_federation();
         let standalone = self.options.config.standalone.iter();
         let standalone = standalone.map(|item| (MirrorKind::Standalone, item.id, &item.address));
@@ -55,9 +55,8 @@ impl MirrorSource {
         let listed = segment.filter(|_| needs_restore).into_iter().flat_map(|item| &item.mirrors);
         let listed = listed.map(|mirror| mirror.address.clone());
         mirrors.extend(listed.filter(|mirror| mirror.kind == MirrorKind::Relay));
-        mirrors.extend(
-            skipped_mirrors.into_iter().flatten().filter(|_| !register.segments.is_empty()),
-        );
+        mirrors
+            .extend(absent_mirrors.into_iter().flatten().filter(|_| !register.segments.is_empty()));
         let requests = Vec::from_iter(mirrors.into_iter().map(|mirror| async move {
             (self.fetch_stored_copies(&mirror, register, local).await, mirror)
         }));
@@ -94,10 +93,10 @@ impl MirrorSource {
         Err(StartError::Wait("the relay has returned lost mirror segments to the directory".into()))
     }
 
-    /// Returns the nodes of the other admitted relays in the answer to [`ListSkippedRelays`].
-    async fn list_skipped_mirrors(&self) -> Result<Option<Vec<MirrorAddress>>, DirectoryError> {
+    /// Returns the nodes of the other admitted relays in the answer to [`ListAbsentRelays`].
+    async fn list_absent_mirrors(&self) -> Result<Option<Vec<MirrorAddress>>, DirectoryError> {
         let (directory, mut mirrors) = (&self.options.directory, Vec::new());
-        let Some(relays) = directory.execute_request(ListSkippedRelays).await? else {
+        let Some(relays) = directory.execute_request(ListAbsentRelays).await? else {
             return Ok(None);
         };
         let is_candidate = |relay: &RelayId| {

@@ -106,6 +106,10 @@ impl Backend for Relay {
         }
     }
 
+    fn record_only_first_route(&self, account: AccountId) {
+        self.only_first_routes.insert(account, ());
+    }
+
     fn send_placement(
         &self,
         placement: Placement,

@@ -6,9 +6,9 @@ use futures_util::future::join_all;
 use futures_util::{StreamExt, stream};
 use tokio::sync::mpsc::{Receiver, Sender, channel};
 use vireo_core::{AdminQuery, Input, LookupResult, REFRESH_LOOKUP_ID, get_partition_index};
-use vireo_protocol::directory::{AbortMoveTo, Consistency, MAX_OPERATION_COUNT};
+use vireo_protocol::directory::{AbortMoveTo, Consistency, MAX_OPERATION_COUNT, RegisterOnlyRoute};
 use vireo_protocol::limits::MAX_LOOKUP_ACCOUNTS;
-use vireo_protocol::{AccountId, ErrorCode, RegisterOperation};
+use vireo_protocol::{AccountId, ErrorCode, RegisterOperation, RelayId};
 
 use crate::Leader;
 use crate::partition::Completion;
@@ -96,12 +96,12 @@ impl Leader {
                 return tracing::warn!(%error, "registrations and moves wait for the directory");
             }
         };
-        let mut aborts = Vec::new();
+        let mut repetitions = Vec::new();
         for (operation, result) in operations.iter().zip(results) {
             let account = operation.account();
             match result {
                 Err(error) if error.code == ErrorCode::Unavailable => {
-                    aborts.push(self.abort_move_to_destination(*operation))
+                    repetitions.push(self.repeat_with_statement(*operation))
                 }
                 Ok(register) => {
                     self.send_input(Input::Register { account, register }, Completion::None)
@@ -111,23 +111,39 @@ impl Leader {
                 }
             }
         }
-        join_all(aborts).await;
+        join_all(repetitions).await;
     }
 
-    /// Repeats an `AbortMove` that the directory has refused because it may lack the move's commit.
-    /// The partition repeats any operation that stays unanswered.
-    async fn abort_move_to_destination(&self, operation: RegisterOperation) -> Option<()> {
-        let RegisterOperation::AbortMove { account, rank, fence_epoch } = operation else {
-            return None;
+    /// Repeats an operation that the directory has refused because it may lack decisions, with what this relay
+    /// knows about it. The partition repeats any operation that stays unanswered.
+    async fn repeat_with_statement(&self, operation: RegisterOperation) -> Option<()> {
+        let (account, directory) = (operation.account(), &self.relay.directory);
+        let result = match operation {
+            RegisterOperation::Create(route)
+                if self.relay.only_first_routes.contains_key(&account) =>
+            {
+                directory.execute_request(RegisterOnlyRoute(route)).await
+            }
+            RegisterOperation::AbortMove { rank, fence_epoch, .. } => {
+                // A later fence has a higher epoch, in which this request has no effect.
+                let destination = self.find_fence_destination(account).await?;
+                directory
+                    .execute_request(AbortMoveTo { account, rank, fence_epoch, destination })
+                    .await
+            }
+            _ => return None,
         };
+        self.send_input(
+            Input::Register { account, register: result.ok()?.ok()? },
+            Completion::None,
+        );
+        Some(())
+    }
+
+    async fn find_fence_destination(&self, account: AccountId) -> Option<RelayId> {
         let index = get_partition_index(account, self.input_queues.len());
         let answer = self.query_partition(index, AdminQuery::GetAccount(account)).await.ok()?;
-        // A later fence has a higher epoch, in which this request has no effect.
-        let destination = answer.into_accounts().ok()?.pop()?.fence_destination?;
-        let request = AbortMoveTo { account, rank, fence_epoch, destination };
-        let register = self.relay.directory.execute_request(request).await.ok()?.ok()?;
-        self.send_input(Input::Register { account, register }, Completion::None);
-        Some(())
+        answer.into_accounts().ok()?.pop()?.fence_destination
     }
 }
 

@@ -23,6 +23,7 @@ pub(crate) struct Metrics {
     rule_family: Family<[(&'static str, &'static str); 1], Counter>,
     pub peer_sent_bytes: Counter,
     pub route_lookups: Counter,
+    pub restored_routes: Counter,
     pub overload_refusals: Counter,
     pub damaged_reads: Counter,
     pub issued_tag_keys: Counter,
@@ -48,6 +49,7 @@ impl Default for Metrics {
             started_at: Instant::now(),
             peer_sent_bytes: Counter::default(),
             route_lookups: Counter::default(),
+            restored_routes: Counter::default(),
             overload_refusals: Counter::default(),
             damaged_reads: Counter::default(),
             issued_tag_keys: Counter::default(),
@@ -90,6 +92,8 @@ impl Metrics {
         registry.register("peer_sent_bytes", help, self.peer_sent_bytes.clone());
         let help = "Routes requested from the directory";
         registry.register("route_lookups", help, self.route_lookups.clone());
+        let help = "Routes taken from the stored route cache or from that of the leader";
+        registry.register("restored_routes", help, self.restored_routes.clone());
         let help = "Device requests refused because of overload";
         registry.register("overload_refusals", help, self.overload_refusals.clone());
         let help = "Reads that found damaged data";

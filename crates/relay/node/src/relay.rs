@@ -41,6 +41,8 @@ pub struct Relay {
     /// One for each partition.
     pub(crate) event_loops: EventLoops,
     pub(crate) key: SecretKey,
+    /// The registering accounts whose clients sign one first route for each key. They repeat their requests.
+    pub(crate) only_first_routes: quick_cache::sync::Cache<vireo_protocol::AccountId, ()>,
     pub(crate) tag_issuer: TagIssuer,
     pub(crate) id: RelayId,
     pub(crate) federation: FederationId,
@@ -104,6 +106,7 @@ impl Relay {
             core_count,
             partition_count,
             event_loops: EventLoops::start(partition_count)?,
+            only_first_routes: quick_cache::sync::Cache::new(MAX_REGISTERING_ACCOUNT_COUNT),
             tag_issuer: TagIssuer::new(federation.id, &key),
             id: key.to_id(),
             federation: federation.id,
@@ -190,3 +193,4 @@ pub(crate) fn create_not_leader_error() -> ApiError {
 
 /// The migrations of a relay's store, its own or an exported one.
 pub(crate) const MIGRATIONS: &[vireo_state::Migration] = &[];
+const MAX_REGISTERING_ACCOUNT_COUNT: usize = 4096;

@@ -163,7 +163,10 @@ impl Relay {
                 let mut state = relay.route_copies.state.lock();
                 for saved in chunk {
                     match state.gap_count == gap_count && replay.is_current(saved) {
-                        true => relay.routes.restore_route(*saved),
+                        true => {
+                            relay.routes.restore_route(*saved);
+                            relay.metrics.restored_routes.inc();
+                        }
                         false => relay.routes.remove_unconfirmed_route(&saved.route),
                     }
                 }

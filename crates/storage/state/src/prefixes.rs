@@ -140,18 +140,21 @@ pub mod directory {
         /// By relay id: the part of its snapshot that follows the row of [`SNAPSHOTS`].
         SNAPSHOT_EXTENSIONS = Queues, *b"X";
         /// By relay id, from the end of a repair until the relay has returned.
-        EXPORT_HOLDS = Queues, *b"O";
+        REPAIR_MARKS = Queues, *b"O";
         /// By relay id: the last report that it has finished for a repair.
         REPORTS = Queues, *b"o";
-        /// By relay id: the generation since which an account may have left without its knowledge.
-        /// `u64::MAX` for any other relay that a repair has skipped, until its next lease.
-        UNKNOWN_DEPARTURES = Queues, *b"u";
+        /// By relay id, if its first start may be among the lost decisions. The value has no meaning.
+        POSSIBLE_STARTS = Queues, *b"u";
         /// One row: the generation of the last repair to which a relay with data has reported.
         EVIDENCE_GENERATION = Queues, *b"G";
-        /// One row, if the operator has ended the first stage of the last repair: the missing relays.
-        SKIPPED_RELAYS = Queues, *b"g";
-        /// By the id of the route's home, then account id: a generation and a route.
+        /// One row, if the last repair lacks snapshots: the absent relays, until it ends.
+        ABSENT_RELAYS = Queues, *b"g";
+        /// Only release ae6e30d has used these rows.
         DEFERRED_ROUTES = Queues, *b"d";
+        /// By relay id: the takeover that the operator has requested during a repair.
+        REPAIR_TAKEOVERS = Queues, *b"V";
+        /// One row: the generation of the last repair for which the operator has confirmed the relays.
+        CONFIRMED_GENERATION = Queues, *b"B";
         /// By relay id, while others renew their leases and it does not.
         SILENT_RELAYS = Queues, *b"q";
         /// One row: the last Raft term whose leader knew that no decision is lost.

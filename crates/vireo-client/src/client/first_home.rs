@@ -29,12 +29,17 @@ impl IncompleteProfile {
         federation: &Federation,
         home: RelayId,
     ) -> Result<Option<RelayId>> {
-        let is_other = move |first: Option<FirstHome>| first.is_some_and(|first| first.0 != home);
-        if is_other(self.profile.read(FirstHome::load).await?)
-            && let Ok(Some(route)) = federation.look_up_route(self.identity.account).await
-        {
-            return Ok(Some(route.home));
+        let first = self.profile.read(FirstHome::load).await?;
+        // An earlier release has not stored the home to which it may have signed a route.
+        let mut is_unknown = first.is_none() && !self.is_new_identity;
+        if is_unknown || first.is_some_and(|first| first.0 != home) {
+            match federation.look_up_route(self.identity.account).await {
+                Ok(Some(route)) if route.home != home => return Ok(Some(route.home)),
+                result => is_unknown &= result.is_err(),
+            }
         }
+        let is_other =
+            move |first: Option<FirstHome>| first.map_or(is_unknown, |first| first.0 != home);
         let (mut identity, federation_id) = (self.identity.clone(), federation.id());
         let reserve = self.profile.write(move |database| {
             if is_other(FirstHome::load(database)?) {

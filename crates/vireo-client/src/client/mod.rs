@@ -235,6 +235,8 @@ pub(crate) struct IncompleteProfile {
     pub options: SessionOptions,
     /// `None` for a link, whose approval can be read only once.
     creation: Option<UnfinishedCreation>,
+    /// Whether the profile had no keys before this call.
+    is_new_identity: bool,
 }
 
 /// Marks a usable profile whose creating call has not returned, so that the call can be repeated
@@ -259,6 +261,7 @@ impl IncompleteProfile {
         let mut profile = Profile::open(&directory, true).await?;
         let creation =
             (account.is_none() || account_seed.is_some()).then_some(UnfinishedCreation(account));
+        let is_new_identity = profile.read(Identity::load).await?.is_none();
         let identity = profile.write(move |database| {
             let is_repeated = creation.is_some() && UnfinishedCreation::load(database)? == creation;
             if Location::load(database)?.is_some() && !is_repeated {
@@ -279,7 +282,7 @@ impl IncompleteProfile {
         let identity = identity.await?;
         // A later call may take the profile for another account.
         profile.expected_device_seed = Some(identity.device_seed);
-        Ok(Self { identity, profile, options, creation })
+        Ok(Self { identity, profile, options, creation, is_new_identity })
     }
 
     /// Like [`Self::complete`], for a device that has added itself to `previous`. Tells the account's

@@ -93,9 +93,9 @@ pub(crate) enum Command {
     },
     /// Show the relays for which a restored or restarted directory waits before it decides again
     Repair {
-        /// After a restore: continue without those relays, and the accounts that only they know
+        /// After a restore in which no relay has kept its disk: the backup lists all relays
         #[arg(long, group = "action", requires = "yes")]
-        skip_missing: bool,
+        confirm_relays: bool,
         /// After a restart of all nodes: continue, because their disks are not old copies
         #[arg(long, group = "action", requires = "yes")]
         confirm_current: bool,
@@ -159,9 +159,7 @@ pub(crate) async fn run_command(command: Command, context: &Context) -> Result<(
         Command::Backup { output_directory, node } => {
             connect(node)?.write_backup(&output_directory).await
         }
-        Command::Repair { skip_missing: true, node, .. } => {
-            connect(node)?.skip_missing_relays().await
-        }
+        Command::Repair { confirm_relays: true, node, .. } => connect(node)?.confirm_relays().await,
         Command::Repair { confirm_current: true, node, .. } => {
             connect(node)?.confirm_history().await
         }

@@ -7,8 +7,8 @@ use serde_json::json;
 use vireo_directory::MISSING_WITNESSES_DETAIL;
 use vireo_protocol::RelayId;
 use vireo_protocol::directory::{
-    ConfirmHistory, Consistency, ListMissingWitnesses, ReadRepair, RepairStage, RepairStatus,
-    SkipReports,
+    ConfirmHistory, ConfirmRelays, Consistency, ListMissingWitnesses, ReadRepair, RepairStage,
+    RepairStatus,
 };
 
 use super::administration::Administrator;
@@ -46,30 +46,26 @@ impl Administrator {
             &json!({ "stage": report.stage, "missing_relays": missing_relays }),
             text,
         )?;
-        if missing_relays.is_empty() {
-            self.output.print_note(
-                "The backup may lack relays, so the repair waits for one that has kept its disk.",
-            );
-        }
-        self.output.print_note(
-            "Each running relay reports by itself. Ask the others' operators to start them, or \
-             continue without them with `--skip-missing --yes`; see docs/directory-repair.md.",
-        );
+        self.output.print_note(match missing_relays.is_empty() {
+            true => {
+                "The backup may lack relays, so the repair waits for one that has kept its disk. If \
+                 there is none and the backup lists all, continue with `--confirm-relays --yes`."
+            }
+            false => {
+                "Each running relay reports by itself. Have the others started, or run `vireo directory \
+                 take-over` or `declare-lost` for them; see docs/directory-repair.md."
+            }
+        });
         Ok(())
     }
 
-    pub async fn skip_missing_relays(&self) -> Result<()> {
-        let Some(RepairStatus { report, missing_relays }) =
-            self.client.execute_request(ReadRepair).await?
-        else {
+    pub async fn confirm_relays(&self) -> Result<()> {
+        if let Some(RepairStatus { report, .. }) = self.client.execute_request(ReadRepair).await? {
+            self.client.execute_request(ConfirmRelays(report)).await?;
+        } else {
             self.check_witnesses().await?;
-            return self.print_no_repair();
-        };
-        self.client.execute_request(SkipReports(report)).await?;
-        self.output.print_result(
-            &json!({ "stage": report.stage, "skipped_relays": missing_relays }),
-            format_args!("The repair continues. Skipped relays: {}", missing_relays.len()),
-        )
+        }
+        self.print_repair().await
     }
 
     pub async fn confirm_history(&self) -> Result<()> {

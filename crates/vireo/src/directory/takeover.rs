@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use anyhow::{Result, bail};
 use futures_util::future::{join_all, try_join_all};
 use serde_json::json;
-use vireo_protocol::directory::{Admission, Consistency};
+use vireo_protocol::directory::{Admission, Consistency, ReadRepair};
 use vireo_protocol::mirror::{MirrorAddress, MirrorKind};
 use vireo_protocol::takeover::{
     DeclareLoss, Loss, ReadTakeover, StartTakeover, Takeover, TakeoverPhase,
@@ -47,7 +47,9 @@ impl Administrator {
             takeovers.extend(try_join_all(reads).await?);
         }
         takeovers.retain(|takeover| {
-            takeover.phase != TakeoverPhase::Inactive || takeover.silence_ms > 0
+            takeover.phase != TakeoverPhase::Inactive
+                || takeover.silence_ms > 0
+                || takeover.wait_reason.is_some()
         });
         if takeovers.is_empty() {
             self.output.print_note("No mirrored relay is silent or taken over.");
@@ -88,6 +90,14 @@ impl Administrator {
 
     /// Fails if `relay` has accounts, and a mirror that is running and not declared lost.
     async fn check_no_mirrored_accounts(&self, relay: RelayId) -> Result<()> {
+        if self.client.execute_request(ReadRepair).await?.is_some() {
+            let detail = format!(
+                "{relay} may have accounts, which the directory cannot count during its repair. Start \
+                 that relay, or run `vireo directory take-over`. Only if its data is permanently lost \
+                 or not needed, repeat this command with --discard-accounts"
+            );
+            bail!(CodedError::new("accounts_remaining", detail));
+        }
         let register = self.client.read_mirror_register(relay, Consistency::Linearizable).await?;
         let takeover = self.client.execute_request(ReadTakeover(relay)).await?;
         let segments = register.into_iter().flat_map(|(_, register)| register.segments);

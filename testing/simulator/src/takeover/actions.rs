@@ -16,7 +16,7 @@ use vireo_protocol::{
 };
 
 use super::TakeoverCondition;
-use super::repair::{HOSTILE, RepairCondition};
+use super::repair::RepairCondition;
 use super::world::*;
 use crate::fixtures::*;
 use crate::node::{Batch, Node};
@@ -210,11 +210,6 @@ impl World {
         self.nodes.push(node);
         self.terms[EXPORT] += 1;
         self.commit_departures(EXPORT);
-        if self.omits(RepairCondition::HoldExports) {
-            self.finish_late_report(2);
-        }
-        // The hostile relay delays an export only until it reports or is declared lost.
-        self.finish_late_report(HOSTILE);
         let takeover = self.run_transaction(|transaction| {
             transaction.report_export(exporter, id, ExportProgress::Exporting(0))
         })?;

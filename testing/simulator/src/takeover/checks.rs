@@ -7,7 +7,6 @@ use vireo_protocol::{
     ReadTimeline, RegisterOperation,
 };
 
-use super::repair::RepairCondition;
 use super::world::{ACCOUNT_COUNT, EXPORT, Packet, RELAY_COUNT, World};
 use crate::fixtures::{create_account_id, create_relay_id, get_relay_index};
 
@@ -39,8 +38,8 @@ impl World {
     /// Ends the faults. Relay 0 either returns, or vanishes and must lose every account.
     pub fn check_liveness(&mut self) -> Result<(), String> {
         let has_vanished = self.random.random();
-        // Only a relay that a repair has skipped may make the others wait, until its routes arrive.
-        let is_skipped = self.is_report_requested(0) && !self.omits(RepairCondition::ReportLate);
+        // A relay that a repair has taken over reports its routes when it returns.
+        let is_report_due = self.is_report_requested(0);
         if has_vanished {
             self.is_silent = true;
             (0..5).for_each(|_| self.advance_time());
@@ -48,13 +47,13 @@ impl World {
             self.disconnect_relay();
         } else {
             self.restart_relay(0);
-            if is_skipped {
+            if is_report_due {
                 self.send_report(0);
             }
             self.finish_return();
             self.nodes.truncate(RELAY_COUNT);
         }
-        if is_skipped {
+        if is_report_due {
             (1..RELAY_COUNT).for_each(|index| _ = self.compare_accounts(index));
         }
         for second in 0..RECOVERY_SECONDS {

@@ -7,8 +7,8 @@ use rand_xoshiro::Xoshiro256PlusPlus;
 use vireo_protocol::directory::Admission;
 use vireo_protocol::takeover::SetExportConsent;
 
+use super::absent_home::NEW_HOME;
 use super::repair::{HOSTILE, RepairCondition};
-use super::skipped_home::NEW_HOME;
 use super::world::*;
 use crate::fixtures::*;
 
@@ -36,26 +36,31 @@ impl World {
             self.time += Duration::from_secs(1);
             (0..NEW_HOME).for_each(|index| _ = self.send_report(index));
             if self.omits(RepairCondition::WaitForRevoked) {
-                self.finish_late_report(NEW_HOME);
+                self.finish_empty_report(NEW_HOME);
             }
         }
         match self.is_repairing() || self.read_register(route.account).route == route {
             true => Ok(()),
-            false => Err(format!("without a skip, the directory decides but lacks {route:?}")),
+            false => Err(format!("the directory decides but lacks {route:?}")),
         }
     }
 
-    /// The skipped destination has discarded its copy when another client presents the route.
+    /// A destination that the repair has omitted has discarded its copy when another client presents the route.
     fn present_void_route(&mut self) -> Result<(), String> {
         let route = self.commit_move();
         self.stopped_relay = Some(NEW_HOME);
-        self.restore_and_repair(&[]);
+        self.restore_and_repair();
+        self.end_repair_without(NEW_HOME);
         self.stopped_relay = None;
         for _ in 0..3 {
             self.advance_time();
             // An earlier release discards its copy without an answer of the fenced source.
-            self.answer_pulls();
-            self.deliver_all_packets();
+            for _ in 0..8 {
+                self.answer_pulls();
+                for packet in std::mem::take(&mut self.packets) {
+                    self.deliver_packet(packet);
+                }
+            }
         }
         let caller = if self.omits(RepairCondition::KeepServedRoutes) { NEW_HOME } else { HOSTILE };
         self.restore_routes(caller, vec![route]);
@@ -75,7 +80,7 @@ impl World {
         if !self.omits(RepairCondition::ReportExtensions) {
             self.receive_evidence(EXPORTER);
         }
-        self.restore_and_repair(&[]);
+        self.restore_and_repair();
         self.check_liveness()
     }
 }

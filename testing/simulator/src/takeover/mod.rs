@@ -4,6 +4,7 @@
 //! messages, move, hop and recover. The mirrors are reduced to what `crate::mirror` checks: a sealed
 //! relay confirms nothing, and the export holds every confirmed commit and perhaps one more.
 
+mod absent_home;
 mod actions;
 mod checks;
 mod disk_copies;
@@ -13,7 +14,6 @@ mod lost_rows;
 mod repair;
 mod repair_with_missing_relay;
 mod revoked_relay;
-mod skipped_home;
 mod stopped_destination;
 mod unconfirmed_history;
 mod world;
@@ -125,7 +125,8 @@ mod tests {
         world.run_node(2, Some(Input::Place { request_id: 0, placement, settings: None }));
         world.deliver_all_packets();
         assert!(world.read_register(route.account).claim.is_some());
-        world.restore_and_repair(&[]);
+        world.restore_and_repair();
+        world.end_repair_without(0);
         assert!(world.read_register(route.account).claim.is_none());
         // The lease ends after 30 s.
         for _ in 0..40 {
@@ -152,7 +153,8 @@ mod tests {
             world.repair.backups.push(world.directory_state.clone());
             request_recovery(&mut world, 2);
             world.stopped_relay = Some(2);
-            world.restore_and_repair(&[]);
+            world.restore_and_repair();
+            world.end_repair_without(2);
             assert_eq!(world.nodes[0].get_served_route(route.account), None);
             request_recovery(&mut world, new_home);
             for _ in 0..2 {

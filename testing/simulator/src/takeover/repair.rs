@@ -12,10 +12,11 @@ use vireo_directory_core::{
     read_snapshots,
 };
 use vireo_protocol::directory::{
-    Admission, DirectoryEvidence, DirectoryReceipt, RenewLease, RepairStage, Request,
+    Admission, DirectoryEvidence, DirectoryReceipt, FinishExportReport, RenewLease, RepairStage,
+    Request,
 };
 use vireo_protocol::mirror::MirrorOperation;
-use vireo_protocol::takeover::TakeoverPhase;
+use vireo_protocol::takeover::{StartTakeover, TakeoverPhase};
 use vireo_protocol::{CommittedRoute, PlacementStatus, Register, Signed, Verified};
 use vireo_state::MemoryState;
 
@@ -44,18 +45,12 @@ pub enum RepairCondition {
     WaitForReports,
     /// A repair voids all earlier releases.
     VoidReleases,
-    /// An export waits for the report of a skipped relay.
-    HoldExports,
     /// Relays report each other's receipts.
     ReportReceipts,
     /// A restarted directory waits for the receipts of a majority of its witnesses.
     WaitForMajority,
     /// Those get a receipt of that start.
     RecordStart,
-    /// A relay that was taken over gets no lease before the report of a skipped relay.
-    HoldReturns,
-    /// A fence from before a repair waits for the report of its destination.
-    HoldFences,
     /// Only the destination's route ends a fence without a read of the register.
     ConfirmRouteUpdates,
     /// An exporter reports where the accounts went.
@@ -68,24 +63,14 @@ pub enum RepairCondition {
     KeepServedRoutes,
     /// Snapshots cover descriptors and consents.
     ReportExtensions,
-    /// A relay without a valid lease returns only after the reports of the skipped relays.
-    ReportLeaseGap,
     /// A relay that changes its mirrors after a restore suspends its lease.
     SuspendAfterSwitch,
-    /// A skipped exporter's routes apply once their destination is lost.
-    DeferRoutes,
-    /// A skipped relay reports when it starts.
-    ReportLate,
     /// A destination keeps an import that a repair has voided until its source answers.
     KeepVoidImports,
-    /// The snapshot of a skipped relay records that it may have started.
-    RecordSkippedRelays,
-    /// No deferred route replaces a home that has served since the repair.
-    KeepServingHomes,
-    /// No relay waits for the routes of one whose takeover was complete.
-    ExemptCompleteTakeovers,
-    /// A fence waits while the report of its destination has a deferred route.
-    HoldFencesForDeferredRoutes,
+    /// A repair keeps waiting for a relay that is revoked meanwhile, and whose first start is lost.
+    RecordPossibleStart,
+    /// A repair waits for the routes that the exporter of an absent relay reports.
+    WaitForExporter,
     /// A directory that may lack decisions extends only a lease that is still valid.
     ExtendValidLeases,
     /// Only a relay that has committed since that directory's start extends its lease.
@@ -102,6 +87,8 @@ pub enum RepairCondition {
     HoldFencesDuringRepair,
     /// A repair decides about the accounts of continuous relays.
     DecideDuringRepair,
+    /// It registers only an account that has signed no other first route.
+    OnlyFirstRoute,
 }
 
 /// Runs the walk of `seed`, completes any repair, and checks that every account is served with all
@@ -128,7 +115,7 @@ pub fn run_repair_seed(seed: u64, without: Option<RepairCondition>) -> Result<()
     let result = result.and_then(|()| world.complete_repair());
     result.and_then(|()| world.check_liveness()).map_err(|error| format!("{trace:?}\n{error}"))?;
     super::stopped_destination::run_seed(seed, without)?;
-    super::skipped_home::run_seed(seed, without)?;
+    super::absent_home::run_seed(seed, without)?;
     super::late_changes::run_seed(seed, without)?;
     super::lost_rows::run_seed(seed, without)?;
     super::unconfirmed_history::run_seed(seed, without)?;
@@ -160,7 +147,7 @@ enum Step {
     WriteBackup,
     RestoreBackup,
     SendReport,
-    SkipReports,
+    ResolveAbsence,
     CompareAccounts,
     ChangeAdmission,
     ReplayEvidence,
@@ -171,7 +158,7 @@ const STEP_WEIGHTS: [(Step, u32); 7] = [
     (Step::WriteBackup, 2),
     (Step::RestoreBackup, 1),
     (Step::SendReport, 48),
-    (Step::SkipReports, 4),
+    (Step::ResolveAbsence, 16),
     (Step::CompareAccounts, 16),
     (Step::ChangeAdmission, 1),
     (Step::ReplayEvidence, 8),
@@ -229,7 +216,7 @@ impl World {
             Step::WriteBackup => self.repair.backups.push(self.directory_state.clone()),
             Step::RestoreBackup => self.restore_backup()?,
             Step::SendReport => self.send_report(relay)?,
-            Step::SkipReports => self.skip_reports()?,
+            Step::ResolveAbsence => self.resolve_absence()?,
             Step::CompareAccounts => self.compare_accounts(relay)?,
             Step::ChangeAdmission => self.change_admission()?,
             Step::ReplayEvidence => self.replay_evidence()?,
@@ -314,7 +301,7 @@ impl World {
     }
 
     /// Ends the report of relay `index` without any route.
-    pub(super) fn finish_late_report(&mut self, index: usize) -> Option<()> {
+    pub(super) fn finish_empty_report(&mut self, index: usize) -> Option<()> {
         let relay = create_relay_id(index);
         let report = read_requested_report(&mut self.directory_state, relay).expect(READABLE)?;
         self.run_transaction(|transaction| transaction.finish_report(relay, report))
@@ -340,22 +327,41 @@ impl World {
         }
     }
 
-    /// The operator skips the hostile relay, and relay 0 if the others know all that it knows.
-    fn skip_reports(&mut self) -> Option<()> {
+    /// The hostile relay sends an empty report, and the operator takes relay 0 over if it is silent.
+    pub(super) fn resolve_absence(&mut self) -> Option<()> {
         let status = self.run_transaction(|transaction| transaction.read_repair_status())??;
-        let other_routes = [self.list_routes(1), self.list_routes(2)].concat();
+        for index in status.missing_relays.into_iter().map(get_relay_index) {
+            if index == HOSTILE || self.omits(RepairCondition::WaitForReports) {
+                self.finish_empty_report(index);
+            }
+        }
+        // The limit that only the absent relay knows its last mirrors is documented.
         let [own, first, second, _] =
             self.repair.evidence.each_ref().map(|evidence| evidence.snapshot_sequence);
-        let is_redundant = own <= first.max(second)
-            && self
-                .list_routes(0)
-                .iter()
-                .all(|route| route.rank() == 1.into() || is_covered(route, &other_routes));
-        let can_skip = status.missing_relays.iter().all(|&relay| {
-            get_relay_index(relay) == HOSTILE || (get_relay_index(relay) == 0 && is_redundant)
-        });
-        (can_skip || self.omits(RepairCondition::WaitForReports)).then_some(())?;
-        self.run_transaction(|transaction| transaction.end_repair_stage(status.report))
+        if self.is_silent && own <= first.max(second) {
+            self.export_for_repair();
+        }
+        self.run_transaction(|transaction| transaction.advance_repair())
+    }
+
+    /// Requests the takeover of relay 0. Once that is assigned, the exporter seals it and reports its routes.
+    fn export_for_repair(&mut self) -> Option<()> {
+        let [relay, exporter] = [0, EXPORTER].map(create_relay_id);
+        (self.stopped_relay != Some(EXPORTER)).then_some(())?;
+        self.admit_request(EXPORTER, StartTakeover { relay, exporter: None })?;
+        self.run_transaction(|transaction| transaction.list_repair_exports(exporter));
+        self.run_transaction(|transaction| transaction.start_takeover(relay, None))?;
+        let id =
+            self.run_transaction(|transaction| transaction.list_repair_exports(exporter))?.pop()?;
+        self.is_sealed = true;
+        if !self.omits(RepairCondition::WaitForExporter) {
+            let routes = self.list_routes(0);
+            self.restore_routes(EXPORTER, routes);
+        }
+        let report = FinishExportReport { id, generation: self.issue_receipt().get_generation() };
+        self.run_transaction(|transaction| transaction.finish_export_report(exporter, report))?;
+        self.receive_evidence(EXPORTER);
+        Some(())
     }
 
     pub(super) fn compare_accounts(&mut self, index: usize) -> Option<()> {
@@ -378,16 +384,6 @@ impl World {
     }
 
     pub(super) fn request_return(&mut self, index: usize, epoch: u32) -> Option<()> {
-        if self.omits(RepairCondition::HoldReturns) {
-            self.finish_late_report(2);
-        }
-        // The hostile relay delays a return only until it reports or is declared lost.
-        self.finish_late_report(HOSTILE);
-        if !self.can_serve(index) && !self.omits(RepairCondition::ReportLeaseGap) {
-            self.run_transaction(|transaction| {
-                transaction.report_lease_gap(create_relay_id(index))
-            });
-        }
         self.run_transaction(|transaction| {
             transaction.finish_return(create_relay_id(index), epoch)
         })?;
@@ -403,9 +399,7 @@ impl World {
         if self.omits(RepairCondition::HoldFencesDuringRepair) && self.is_repairing() {
             answer.relays.clear();
         }
-        answer.relays.retain(|&relay| {
-            get_relay_index(relay) != HOSTILE && !self.omits(RepairCondition::HoldFences)
-        });
+        answer.relays.retain(|&relay| get_relay_index(relay) != HOSTILE);
         if let Some(node) = self.nodes.get_mut(index) {
             node.shared.unreported_relays = answer;
         }
@@ -491,15 +485,16 @@ impl World {
     }
 
     pub(super) fn complete_repair(&mut self) -> Result<(), String> {
-        for _round in 0..4 {
+        for _round in 0..8 {
             if self.is_repairing() {
                 self.restart_relay(0);
+                self.advance_time();
             }
             for index in self.list_running_relays() {
                 self.send_report(index);
                 self.compare_accounts(index);
             }
-            self.skip_reports();
+            self.resolve_absence();
             self.check_repair()?;
         }
         if self.is_repairing() {

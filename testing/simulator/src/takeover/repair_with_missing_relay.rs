@@ -10,6 +10,7 @@ use vireo_protocol::directory::FinishEarlyReport;
 use vireo_protocol::{AccountId, Route};
 
 use super::repair::RepairCondition;
+use super::unconfirmed_history::REPEATED_ACCOUNT;
 use super::world::*;
 use crate::fixtures::*;
 
@@ -18,6 +19,8 @@ pub(super) fn run_seed(seed: u64, without: Option<RepairCondition>) -> Result<()
     world.repair.without = without;
     world.run_transaction(|transaction| transaction.start_term(Some(0), false));
     world.repair.backups.push(world.directory_state.clone());
+    let repeated = create_account_id(REPEATED_ACCOUNT);
+    world.request_registration(repeated, MISSING);
     // The first account has moved since the backup. The move of the second is in any of its steps.
     let [moved, moving] = [0, 1].map(create_account_id);
     world.request_move(moved, 1);
@@ -40,6 +43,11 @@ pub(super) fn run_seed(seed: u64, without: Option<RepairCondition>) -> Result<()
         world.send_report(index);
         world.report_routes_early(index);
     }
+    world.request_registration(repeated, 0);
+    world.run_seconds(2)?;
+    if [0, MISSING].iter().all(|&index| world.nodes[index].get_served_route(repeated).is_some()) {
+        return Err(format!("two relays have registered {repeated}"));
+    }
     if world.random.random() {
         world.check_decisions(moved)?;
     }
@@ -53,6 +61,11 @@ impl World {
     fn request_move(&mut self, account: AccountId, relay: usize) {
         let placement = self.create_placement(account, relay);
         self.run_node(relay, Some(placement));
+    }
+
+    fn request_registration(&mut self, account: AccountId, relay: usize) {
+        let placement = create_initial_placement(Route::new(account, create_relay_id(relay)));
+        self.run_node(relay, Some(Input::Place { request_id: 0, placement, settings: None }));
     }
 
     fn run_seconds(&mut self, second_count: usize) -> Result<(), String> {
@@ -79,8 +92,7 @@ impl World {
     /// Moves `account` from relay 1 to relay 0, and registers a new one there.
     fn check_decisions(&mut self, account: AccountId) -> Result<(), String> {
         let new_account = create_account_id(ACCOUNT_COUNT);
-        let placement = create_initial_placement(Route::new(new_account, create_relay_id(0)));
-        self.run_node(0, Some(Input::Place { request_id: 0, placement, settings: None }));
+        self.request_registration(new_account, 0);
         let route = self.nodes[1].get_served_route(account).ok_or("the first move has failed")?;
         let placement = create_move(route.move_to(create_relay_id(0)));
         self.run_node(0, Some(Input::Place { request_id: 0, placement, settings: None }));

@@ -1,6 +1,6 @@
 //! A restore loses a takeover whose destination, relay 2, is stopped or revoked during the repair.
 //!
-//! The operator skips it although only it knows the routes, which the other walks never do.
+//! Only it knows the routes, so the repair must wait for it, also after the takeover of relay 0.
 
 use rand::{Rng, SeedableRng};
 use rand_xoshiro::Xoshiro256PlusPlus;
@@ -39,22 +39,19 @@ pub(super) fn run_seed(seed: u64, without: Option<RepairCondition>) -> Result<()
     if !world.omits(RepairCondition::ReportReceipts) {
         world.run_transaction(|transaction| transaction.restore_receipts(&page));
     }
-    let is_listed = world.skip_missing_relays();
+    (0..4).for_each(|_| world.advance_time());
+    world.continue_repair();
+    let is_waiting = world.take_over_former_home().is_err();
     if !world.read_receipts(DESTINATION).receipts.contains(&(relay, receipt)) {
         return Err("the repair has lost the receipt of the stopped relay".into());
-    } else if !is_listed {
-        return Err("the repair has ended without listing the stopped relay".into());
+    } else if !is_waiting {
+        return Err("the repair has ended without the stopped relay".into());
     }
-    world.compare_accounts(EXPORTER);
-    world.run_takeover()?;
 
     world.run_transaction(|transaction| transaction.set_admission(relay, Admission::Admitted));
     world.stopped_relay = None;
     world.restart_relay(DESTINATION);
-    world.send_report(DESTINATION);
-    for index in [EXPORTER, DESTINATION] {
-        world.compare_accounts(index);
-    }
+    world.take_over_former_home()?;
     world.advance_time();
     world.check_liveness()
 }
@@ -74,19 +71,6 @@ impl World {
             self.check_safety()?;
         }
         Ok(())
-    }
-
-    /// Ends the repair, and returns whether the operator has been asked about the destination.
-    fn skip_missing_relays(&mut self) -> bool {
-        let (relay, mut is_listed) = (create_relay_id(DESTINATION), false);
-        while self.send_report(EXPORTER).is_some()
-            && let Some(Some(status)) =
-                self.run_transaction(|transaction| transaction.read_repair_status())
-        {
-            is_listed |= status.missing_relays.contains(&relay);
-            self.run_transaction(|transaction| transaction.end_repair_stage(status.report));
-        }
-        is_listed
     }
 
     fn read_receipts(&mut self, index: usize) -> Signed<ReceiptPage> {

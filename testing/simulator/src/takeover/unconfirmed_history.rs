@@ -105,6 +105,12 @@ impl World {
             };
             let request = AbortMoveTo { account, rank, fence_epoch, destination };
             self.run_transaction(|transaction| transaction.abort_move_to(caller, request))?
+        } else if matches!(operation, RegisterOperation::Create(_))
+            && (account != create_account_id(REPEATED_ACCOUNT)
+                || self.omits(RepairCondition::OnlyFirstRoute))
+        {
+            let operation = Verified::assume(operation).into();
+            self.run_transaction(|transaction| transaction.register_only_route(caller, operation))?
         } else {
             let operations = vec![Ok(Verified::assume(operation).into())];
             self.run_transaction(|transaction| {
@@ -149,6 +155,8 @@ impl World {
     }
 }
 
+/// Its client signs a first route for each relay that it tries.
+pub(super) const REPEATED_ACCOUNT: usize = ACCOUNT_COUNT + 1;
 const WALK_STEP_COUNT: usize = 1000;
 /// The bound of promise 5, which is also twice the lease.
 const MAX_FENCE_SECONDS: usize = 60;

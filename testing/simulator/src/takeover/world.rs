@@ -156,7 +156,9 @@ impl World {
                     self.packets.push(Packet::Operation { node: index, term, export, operation });
                 }
                 (Output::LookUp { lookup_id, account }, _) => {
-                    let result = LookupResult::Found(self.read_register(account).route);
+                    let result = self
+                        .find_route(account)
+                        .map_or(LookupResult::NotFound, LookupResult::Found);
                     self.packets.push(Packet::Answer {
                         node: index,
                         term,
@@ -207,9 +209,11 @@ impl World {
                     Some(()) => self.apply_operation(node, export, operation),
                     None => self.apply_unconfirmed_operation(node, operation),
                 };
-                if let Some(register) = register {
-                    let input =
-                        Input::Register { account: operation.account(), register: Some(register) };
+                let is_unregistered = !self.is_repairing()
+                    && !self.repair.is_unconfirmed
+                    && self.find_route(operation.account()).is_none();
+                if register.is_some() || is_unregistered {
+                    let input = Input::Register { account: operation.account(), register };
                     let receipt = Some(self.issue_receipt());
                     self.packets.push(Packet::Answer { node, term, input, receipt });
                 }
@@ -239,6 +243,12 @@ impl World {
     pub fn read_register(&mut self, account: AccountId) -> Register {
         self.apply_operation(EXPORTER, None, RegisterOperation::Read(account))
             .expect("the account is registered")
+    }
+
+    pub fn find_route(&mut self, account: AccountId) -> Option<CommittedRoute> {
+        let routes =
+            vireo_directory_core::queries::read_routes(&mut self.directory_state, &[account]);
+        routes.expect("the state is readable")[0]
     }
 
     pub fn read_takeover(&mut self) -> Takeover {
@@ -285,6 +295,7 @@ impl World {
         }
         if self.repair.without == Some(RepairCondition::VoidReleases)
             && let RegisterOperation::CommitMove { release, .. } = &mut operation
+            && self.find_route(release.account).is_some()
             && let register = self.read_register(release.account)
             && register.fence_epoch.is_multiple_of(u64::from(REPAIR_EPOCH_STEP) << 32)
         {

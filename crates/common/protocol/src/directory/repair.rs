@@ -177,8 +177,8 @@ pub struct RestoreRoutes(pub Vec<CommittedRoute>);
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct FinishReport(pub ReportId);
 
-/// From a relay: lists the other relays that a repair has skipped, and that have not reported since.
-/// While a reported route to one of those is deferred, it lists all other relays.
+/// From a relay: lists the relays that are not continuous during a repair. A directory of release ae6e30d
+/// lists those that a repair has skipped.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ListUnreportedRelays;
 
@@ -201,15 +201,34 @@ impl UnreportedRelays {
     }
 }
 
-/// From a returning relay without a valid lease: a recovery or takeover that only skipped relays know
-/// may have moved its accounts. Unless it has served since the repair, its return waits for their reports.
+/// From a returning relay without a valid lease, to a directory of release ae6e30d that has skipped relays:
+/// its return must wait for their reports.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ReportLeaseGap;
 
-/// From any client: lists up to 16,384 relays whose snapshots the last repair lacks. `None` unless the
-/// operator has ended that stage early, in which case the directory may also lack relays.
+/// From any client: lists up to 16,384 relays that the current repair takes over, and whose snapshots it may
+/// lack. `None` if there is none, unless no relay with data has reported, so that the directory may lack relays.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct ListSkippedRelays;
+pub struct ListAbsentRelays;
+
+/// From a relay, after a `Create` was refused because the directory may lack decisions: the account's key has
+/// signed no other first route, so no missing relay can have registered it.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RegisterOnlyRoute(pub Signed<crate::Route>);
+
+/// From a relay that commits, after a refused renewal: lists the takeovers for which it must report to the repair.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ListRepairExports;
+
+/// From an exporter that has sent the routes in its copy. Answered with whether a repair is in progress, whose end
+/// starts the export again.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct FinishExportReport {
+    /// The export.
+    pub id: crate::takeover::TakeoverId,
+    /// That of the caller's receipt before it sent the first route.
+    pub generation: u64,
+}
 
 /// From an administrator: reads the progress of the repair, if there is one.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -224,9 +243,9 @@ pub struct RepairStatus {
     pub missing_relays: Vec<RelayId>,
 }
 
-/// From an administrator: ends a stage without the missing relays.
+/// From an administrator: the directory knows all relays, so the repair need not wait for one that has kept its disk.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct SkipReports(pub ReportId);
+pub struct ConfirmRelays(pub ReportId);
 
 /// From an administrator: lists up to 16,384 relays for whose receipts the directory waits after a
 /// start of all its nodes. Empty if it does not wait.

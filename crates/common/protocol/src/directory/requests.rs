@@ -101,7 +101,7 @@ define_requests! {
     RestoreRoutes -> (),
     FinishReport -> (),
     ReadRepair -> Option<RepairStatus>,
-    SkipReports -> (),
+    ConfirmRelays -> (),
     WriteBackup -> (),
     RecordClosure -> (),
     ReadClosure -> Option<Signed<AccountClosure>>,
@@ -118,7 +118,7 @@ define_requests! {
     ReadDeviceList -> Option<Signed<DeviceList>>,
     ListUnreportedRelays -> UnreportedRelays,
     ReportLeaseGap -> (),
-    ListSkippedRelays -> Option<Vec<RelayId>>,
+    ListAbsentRelays -> Option<Vec<RelayId>>,
     ExtendLease -> Option<Renewal>,
     AbortMoveTo -> OperationResult,
     ReadAuditLog -> Vec<AuditEntry>,
@@ -135,6 +135,9 @@ define_requests! {
     ReadAddresses -> Vec<Option<AddressBinding>>,
     ReadOwnAddress -> Option<Box<AddressBinding>>,
     RestoreAddresses -> (),
+    ListRepairExports -> Vec<TakeoverId>,
+    FinishExportReport -> bool,
+    RegisterOnlyRoute -> OperationResult,
 }
 
 impl Request {
@@ -151,13 +154,14 @@ impl Request {
                     | Self::RestoreAddresses(_)
                     | Self::FinishReport(_)
                     | Self::ReadRepair(_)
-                    | Self::SkipReports(_)
+                    | Self::ConfirmRelays(_)
                     | Self::ListMissingWitnesses(_)
                     | Self::ConfirmHistory(_)
                     | Self::ReadAuditLog(_)
                     | Self::FinishEarlyReport(_)
                     | Self::ExtendLease(_)
                     | Self::AbortMoveTo(_)
+                    | Self::RegisterOnlyRoute(_)
                     | Self::RemoveMember(_)
                     | Self::ReplaceMemberKey(_)
             )

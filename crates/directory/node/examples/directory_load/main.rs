@@ -20,9 +20,11 @@ struct Arguments {
     binary: PathBuf,
     #[arg(long, default_value_t = 2_000_000)]
     account_count: usize,
-    /// Each relay has one request outstanding
     #[arg(long, default_value_t = 32)]
     relay_count: usize,
+    /// The outstanding registration requests of each relay; a real one has up to 4
+    #[arg(long, default_value_t = 1)]
+    request_count: usize,
     #[arg(long, default_value_t = 256)]
     batch_size: usize,
     /// Measure this many relays that only renew their leases and follow the feed, and nothing else
@@ -38,8 +40,14 @@ struct Relay {
 
 #[tokio::main]
 async fn main() -> Result<()> {
-    let Arguments { binary, account_count, relay_count, batch_size, idle_relay_count } =
-        Arguments::parse();
+    let Arguments {
+        binary,
+        account_count,
+        relay_count,
+        request_count,
+        batch_size,
+        idle_relay_count,
+    } = Arguments::parse();
     let directory = tempfile::tempdir()?;
     let cluster = Cluster::create(&ClusterSpec::new(binary.canonicalize()?, directory.path(), 0))?;
     cluster.start().await?;
@@ -53,7 +61,13 @@ async fn main() -> Result<()> {
     }
     let relays = tasks.join_all().await;
 
-    let registrations = relays.iter().map(|relay| register_accounts(relay.clone(), batch_size));
+    let registrations = relays.iter().flat_map(|relay| {
+        let parts = relay.routes.chunks(relay.routes.len().div_ceil(request_count));
+        parts.map(|part| {
+            register_accounts(Relay { routes: part.into(), ..relay.clone() }, batch_size)
+        })
+    });
+    let registrations = Vec::from_iter(registrations).into_iter();
     measure_rate(&cluster, "registrations", registrations).await?;
     let lookups = relays.iter().map(|relay| look_up_accounts(relay.clone(), batch_size));
     measure_rate(&cluster, "lookups", lookups).await?;

@@ -4,7 +4,6 @@ use vireo_directory_core::{Caller, queries};
 use vireo_protocol::directory::*;
 use vireo_protocol::mirror::MirrorRegister;
 use vireo_protocol::{ApiError, CommittedRoute, RelayId};
-use vireo_storage::Urgency;
 
 use super::{Service, convert_request_error, run_work};
 
@@ -82,10 +81,6 @@ impl Service {
         relay: RelayId,
         request: CountAccounts,
     ) -> Result<AccountCountPage, ApiError> {
-        self.run_on_leader(Urgency::Immediate, move |transaction| {
-            transaction.check_routes_reported(relay)
-        })
-        .await?;
         let mut reader = self.open_reader(Consistency::Linearizable).await?;
         let count_accounts = move || queries::count_accounts(&mut reader, relay, request.after);
         run_work(usize::MAX, &self.scan_permits, count_accounts)

@@ -58,6 +58,9 @@ pub trait Backend: Send + Sync + 'static {
         reply: Reply,
     );
 
+    /// Records the statement of a client that the key of `account` has signed no other first route.
+    fn record_only_first_route(&self, account: AccountId);
+
     /// Queues an admitted registration, move or recovery.
     fn send_placement(
         &self,

@@ -237,7 +237,10 @@ impl Dispatcher {
             Request::Report(_) => rate_limits.check_request(self.get_caller()?)?,
             Request::Place { ref placement, .. } | Request::Recover { ref placement, .. } => {
                 rate_limits.check_address(self.client.address)?;
-                self.service.check_registration(self.client.address, placement)?
+                self.service.check_registration(self.client.address, placement)?;
+                if self.client.protocol_version >= 4 && placement.route.rank() == 1.into() {
+                    self.service.backend.record_only_first_route(placement.route.account);
+                }
             }
             _ => rate_limits.check_address(self.client.address)?,
         }

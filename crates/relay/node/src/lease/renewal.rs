@@ -3,7 +3,7 @@
 use tokio::time::sleep;
 use vireo_directory_client::DirectoryError;
 use vireo_lease::{LeaseError, LeaseGrant, RenewalAction, RenewalRequest};
-use vireo_protocol::directory::{ExtendLease, Renewal, ReportRollback};
+use vireo_protocol::directory::{ExtendLease, ListRepairExports, Renewal, ReportRollback};
 use vireo_protocol::{ErrorCode, Receipt, Route, Signed};
 
 use super::{Lease, RENEWAL_INTERVAL, Shared};
@@ -27,6 +27,7 @@ impl Lease {
                 None => has_all_receipts = true,
                 Some(error) if error.is_unconfirmed() => {
                     action = self.request_extension(has_all_receipts).await?;
+                    self.request_repair_exports().await;
                     receipts.mark_unchanged();
                 }
                 Some(_) => {}
@@ -115,6 +116,22 @@ impl Lease {
             Ok(Some(renewal)) => self.handle_renewal(request, renewal),
             // A directory of release ae6e30d does not know the request.
             Ok(None) | Err(_) => Ok(RenewalAction::Wait),
+        }
+    }
+
+    /// Adds the exports of a repair, which refuses the renewals that would list them. The others continue,
+    /// because they record where the accounts went.
+    async fn request_repair_exports(&self) {
+        let Shared { directory, takeovers, .. } = &*self.0;
+        if directory.get_receipt().is_none_or(|receipt| receipt.get_generation() == 0) {
+            return;
+        }
+        // A directory of release ae6e30d does not know the request.
+        for id in directory.execute_request(ListRepairExports).await.unwrap_or_default() {
+            takeovers.send_modify(|notice| {
+                notice.exports.retain(|export| export.relay != id.relay);
+                notice.exports.push(id);
+            });
         }
     }
 

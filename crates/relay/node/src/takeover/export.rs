@@ -13,6 +13,7 @@ use tokio::time::{Instant, sleep};
 use vireo_core::Input;
 use vireo_mirror_source::{MirrorConfig, SourceOptions, restore_export};
 use vireo_protocol::PeerMessage;
+use vireo_protocol::directory::FinishExportReport;
 use vireo_protocol::takeover::{
     EPOCHS_PER_GENERATION, ExportProgress, ReadExport, ReportExport, SetExportConsent, TakeoverId,
 };
@@ -158,17 +159,25 @@ impl Leader {
         let (host, directory) = (&**partitions, &self.relay.directory);
         let generation = u64::from(id.epoch) / EPOCHS_PER_GENERATION;
         let save_routes = || self.relay.save_exported_routes(id.relay, generation, host);
-        if self.relay.evidence.has_seen_repair() {
+        if let Some(generation @ 1..) =
+            directory.get_receipt().map(|receipt| receipt.get_generation())
+        {
             report_routes(host, directory).await?;
             report_device_lists(database, directory).await?;
             crate::addresses::report_addresses(database, directory).await?;
+            // A directory of release ae6e30d does not know the request. After any other failure
+            // during a repair, the next step fails too.
+            if let Ok(true) = directory.execute_request(FinishExportReport { id, generation }).await
+            {
+                return std::future::pending().await;
+            }
         }
         let start_time = Instant::now();
         commit_departures(host, id.relay, directory, Input::Departure).await?;
         let scan_interval = (start_time.elapsed() * SCAN_PAUSE_FACTOR).max(MIN_SCAN_INTERVAL);
         let account_count = host.collect_statistics().await?.account_count;
         self.report_progress(id, ExportProgress::Exporting(account_count)).await?;
-        // That has succeeded only if each destination has reported or is lost.
+        // Each destination has reported to the repair, or is lost.
         if generation > 0 && self.relay.report_lost_destinations(id.relay).await? {
             commit_departures(host, id.relay, directory, Input::Departure).await?;
         }

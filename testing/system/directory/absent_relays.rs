@@ -1,4 +1,4 @@
-//! A repair that skips the only witness of a decision lets no older copy replace an account.
+//! A repair ends only once each relay has reported, is taken over or is declared lost.
 
 use std::fs;
 
@@ -7,10 +7,12 @@ use serde_json::{Value, json};
 use vireo_cluster::Node;
 use vireo_faults::Fault;
 use vireo_mirror_source::{SourceState, SourceStatus};
-use vireo_protocol::{RelayId, SecretKey};
+use vireo_protocol::{MessageStatus, RelayId};
 
 use super::repair::{run_command, wait_for_repair};
-use super::restored_state::{get_directory_node, restore_backup, skip_all_except, write_backup};
+use super::restored_state::{
+    confirm_relays, declare_lost, get_directory_node, restore_backup, share_snapshots, write_backup,
+};
 use crate::mirrors::{find_mirror, wait_for_status};
 use crate::support::{RawSocket, TIMEOUT, TestAccount, TestFederation, stop_node, wait_until};
 
@@ -26,69 +28,96 @@ async fn paused_home_with_a_lease_waits_for_the_only_witness_of_its_takeover() {
 
 async fn lose_unwitnessed_takeover(is_paused: bool) {
     let federation = start_federation(2, 1).await;
-    let (node, home, skipped) =
+    let (node, home, absent) =
         (get_directory_node(&federation), federation.get_node(0), federation.get_relay(1));
-    let account = back_up_with_account(&federation, skipped.id).await;
+    let account = back_up_with_account(&federation, absent.id).await;
     match is_paused {
         true => home.send_signal(Signal::STOP).unwrap(),
         false => stop_node(home).await,
     }
     complete_takeover(&federation, &account).await;
 
-    stop_node(&skipped.nodes[0]).await;
+    stop_node(&absent.nodes[0]).await;
     restore_backup(node).await;
     match is_paused {
         true => home.send_signal(Signal::CONT).unwrap(),
         false => home.start().unwrap(),
     }
-    skip_all_except(node, federation.get_relay(0).id).await;
-    wait_for_return_blocker(&federation, skipped.id).await;
+    wait_for_repair(node, json!({ "stage": "snapshots", "missing_relays": [absent.id] })).await;
     assert!(!home.is_ready().await, "the former home serves");
-    skipped.nodes[0].start().unwrap();
-    for node in [home, &skipped.nodes[0]] {
+    absent.nodes[0].start().unwrap();
+    for node in [home, &absent.nodes[0]] {
         node.wait_until_ready(TIMEOUT).await.unwrap();
     }
-    assert_eq!(federation.list_serving_relays(&account).await, [skipped.id]);
+    assert_eq!(federation.list_serving_relays(&account).await, [absent.id]);
     assert_eq!(account.read_texts().await, ["before", "after"]);
 }
 
 #[tokio::test]
-async fn return_does_not_replace_the_account_of_a_lost_destination_of_a_skipped_exporter() {
+async fn takeover_during_a_repair_restores_the_accounts_that_only_the_absent_relay_knows() {
+    let federation = start_federation(2, 1).await;
+    let (node, absent) = (get_directory_node(&federation), federation.get_relay(0));
+    write_backup(node).await;
+    let (recipient, sender) =
+        (federation.create_account(0).await, federation.create_account(1).await);
+    recipient.set_standby_homes(&[federation.get_relay(1).id]).await;
+    sender.deliver_text(recipient.id, "before").await;
+    find_mirror(&federation).await;
+    share_snapshots(node).await;
+    absent.nodes[0].kill().await.unwrap();
+    restore_backup(node).await;
+    // The exporter has no lease either.
+    stop_node(federation.get_node(1)).await;
+    vireo_storage::remove_restart_records(&federation.get_relay(1).id.to_string()).unwrap();
+    federation.get_node(1).start().unwrap();
+    wait_for_repair(node, json!({ "stage": "snapshots", "missing_relays": [absent.id] })).await;
+    let key = sender.send_text(recipient.id, "during");
+    let id = absent.id.to_string();
+    let take_over = async {
+        // The mirror may have restarted before it recorded its tail.
+        for command in [&["take-over", &id][..], &["declare-lost", &id, "--disk", "--yes"]] {
+            wait_until(async || run_command(node, command).await.is_success).await;
+        }
+    };
+    let (key, ()) = tokio::join!(key, take_over);
+    assert_eq!(sender.wait_for_resolution(key).await, MessageStatus::Delivered);
+    assert_eq!(recipient.read_texts().await, ["before", "during"]);
+    assert_eq!(
+        federation.look_up_route(recipient.id).await.unwrap().home,
+        federation.get_relay(1).id
+    );
+}
+
+#[tokio::test]
+async fn return_does_not_replace_the_account_of_a_lost_destination_of_a_late_exporter() {
     let federation = start_federation(3, 1).await;
     let (node, lost) = (get_directory_node(&federation), federation.get_relay(2).id);
     let [home, exporter, destination] = [0, 1, 2].map(|index| federation.get_node(index));
     let account = back_up_with_account(&federation, lost).await;
     stop_node(home).await;
     complete_takeover(&federation, &account).await;
-    // Returns once the running relays hold all snapshots.
-    let unused = SecretKey::generate().to_id::<RelayId>().to_string();
-    for command in ["admit", "revoke"] {
-        run_command(node, &[command, &unused]).await.expect_success();
-    }
+    share_snapshots(node).await;
 
     destination.kill().await.unwrap();
     stop_node(exporter).await;
     restore_backup(node).await;
     home.start().unwrap();
-    skip_all_except(node, federation.get_relay(0).id).await;
+    declare_lost(node, lost).await;
+    let missing_relays = [federation.get_relay(1).id];
+    wait_for_repair(node, json!({ "stage": "snapshots", "missing_relays": missing_relays })).await;
     exporter.start().unwrap();
-    wait_until(async || fs::read_to_string(exporter.log_path()).unwrap().contains("stage=Routes"))
-        .await;
-    let command =
-        ["declare-lost", &lost.to_string(), "--with-mirrors", "--discard-accounts", "--yes"];
-    wait_until(async || run_command(node, &command).await.is_success).await;
     home.wait_until_ready(TIMEOUT).await.unwrap();
     assert_eq!(federation.look_up_route(account.id).await.unwrap().home, lost);
     assert!(RawSocket::log_in(federation.get_relay(0), &account).await.is_err());
 }
 
 #[tokio::test]
-async fn erased_relay_restores_from_a_skipped_mirror_that_the_backup_does_not_list() {
+async fn erased_relay_restores_from_a_late_mirror_that_the_backup_does_not_list() {
     let federation = start_federation(3, 2).await;
     let (node, account) = (get_directory_node(&federation), federation.create_account(0).await);
     account.deliver_text(account.id, "before").await;
     let former_index = find_mirror(&federation).await;
-    let (former, skipped) =
+    let (former, absent) =
         (federation.get_node(former_index), federation.get_relay(3 - former_index));
     write_backup(node).await;
     stop_node(former).await;
@@ -96,28 +125,26 @@ async fn erased_relay_restores_from_a_skipped_mirror_that_the_backup_does_not_li
     account.deliver_text(account.id, "after").await;
 
     let erasure = federation.inject_relay_fault(Fault::DiskErase, 0).await;
-    stop_node(&skipped.nodes[0]).await;
+    stop_node(&absent.nodes[0]).await;
     restore_backup(node).await;
     former.start().unwrap();
     federation.remove_fault(erasure).await.unwrap();
-    wait_for_repair(node, json!({ "stage": "snapshots", "missing_relays": [skipped.id] })).await;
-    run_command(node, &["repair", "--skip-missing", "--yes"]).await.expect_success();
-    wait_for_unlisted_mirror(&federation).await;
-    skipped.nodes[0].start().unwrap();
+    wait_for_repair(node, json!({ "stage": "snapshots", "missing_relays": [absent.id] })).await;
+    absent.nodes[0].start().unwrap();
     assert_eq!(account.read_texts().await, ["before", "after"]);
 }
 
 #[tokio::test]
-async fn declared_loss_of_a_skipped_mirror_omits_the_running_mirror() {
-    let (federation, account) = skip_relay_beside_erased_relay().await;
+async fn declared_loss_of_an_absent_mirror_omits_the_running_mirror() {
+    let (federation, account) = take_over_relay_beside_erased_relay().await;
     let command = ["mirror", "declare-lost", "--yes"];
-    let [running, skipped] = [1, 2].map(|index| federation.get_relay(index).id.to_string());
+    let [running, absent] = [1, 2].map(|index| federation.get_relay(index).id.to_string());
     // On an overloaded machine, the start may be waiting for the running mirror instead.
     wait_until(async || {
         let lines = federation.get_node(0).run_admin_command(&command).await.unwrap_or_default();
         let output = json!(lines).to_string();
-        assert!(!(output.contains(&skipped) && output.contains(&running)), "{output}");
-        output.contains(&skipped)
+        assert!(!(output.contains(&absent) && output.contains(&running)), "{output}");
+        output.contains(&absent)
     })
     .await;
     wait_for_repair(
@@ -131,21 +158,27 @@ async fn declared_loss_of_a_skipped_mirror_omits_the_running_mirror() {
 }
 
 #[tokio::test]
-async fn declared_loss_of_a_skipped_relay_ends_the_repair_that_waits_for_an_erased_relay() {
-    let (federation, account) = skip_relay_beside_erased_relay().await;
-    let skipped = federation.get_relay(2).id.to_string();
-    let command = ["declare-lost", &skipped, "--with-mirrors", "--discard-accounts", "--yes"];
-    wait_until(async || run_command(get_directory_node(&federation), &command).await.is_success)
-        .await;
+async fn declared_loss_of_an_absent_relay_ends_the_repair_that_waits_for_an_erased_relay() {
+    let (federation, account) = take_over_relay_beside_erased_relay().await;
+    declare_lost(get_directory_node(&federation), federation.get_relay(2).id).await;
     federation.get_node(0).wait_until_ready(TIMEOUT).await.unwrap();
     assert_eq!(account.read_texts().await, ["unread"]);
 }
 
-/// Returns once the erased relay 0, whose mirror is relay 1, waits for the skipped relay 2.
-async fn skip_relay_beside_erased_relay() -> (TestFederation, TestAccount) {
-    let federation = start_federation(3, 1).await;
+/// Returns once the erased relay 0, whose mirror is relay 1, waits for relay 2, which the repair takes over.
+async fn take_over_relay_beside_erased_relay() -> (TestFederation, TestAccount) {
+    let federation = TestFederation::start_with(3, |spec| {
+        spec.cluster.directory_voter_count = 1;
+        let relays = &mut spec.cluster.relays;
+        relays[0].config_overrides = toml::toml! { mirror_host.max_relay_count = 0 };
+        relays[1].config_overrides = toml::toml! { mirror.enabled = false };
+        relays[2].config_overrides = toml::toml! { mirror_host.max_relay_count = 0 };
+    })
+    .await;
     let (node, account) = (get_directory_node(&federation), federation.create_account(0).await);
+    federation.cluster().wait_until_mirrored().await.unwrap();
     find_mirror(&federation).await;
+    share_snapshots(node).await;
     write_backup(node).await;
     account.deliver_text(account.id, "unread").await;
     let erasure = federation.inject_relay_fault(Fault::DiskErase, 0).await;
@@ -154,7 +187,8 @@ async fn skip_relay_beside_erased_relay() -> (TestFederation, TestAccount) {
     federation.remove_fault(erasure).await.unwrap();
     let missing_relays = [federation.get_relay(2).id];
     wait_for_repair(node, json!({ "stage": "snapshots", "missing_relays": missing_relays })).await;
-    run_command(node, &["repair", "--skip-missing", "--yes"]).await.expect_success();
+    let command = ["take-over", &missing_relays[0].to_string()];
+    wait_until(async || run_command(node, &command).await.is_success).await;
     wait_for_unlisted_mirror(&federation).await;
     (federation, account)
 }
@@ -180,6 +214,7 @@ async fn erased_relay_that_is_newer_than_the_backup_restores_from_a_late_directo
         fs::rename(previous.join("mirror"), node.data_directory.join("mirror")).unwrap();
     }
     restore_empty_backup(restored).await;
+    confirm_relays(restored).await;
     other.start().unwrap();
     other.wait_until_ready(TIMEOUT).await.unwrap();
     federation.remove_fault(erasure).await.unwrap();
@@ -190,7 +225,6 @@ async fn erased_relay_that_is_newer_than_the_backup_restores_from_a_late_directo
 }
 
 #[tokio::test]
-#[should_panic(expected = "the relay has started without its newest messages")]
 async fn erased_relay_waits_for_a_mirror_that_is_newer_than_the_backup() {
     let federation = start_federation(2, 1).await;
     let account = federation.create_account(0).await;
@@ -200,20 +234,20 @@ async fn erased_relay_waits_for_a_mirror_that_is_newer_than_the_backup() {
     stop_node(federation.get_node(1)).await;
     restore_empty_backup(get_directory_node(&federation)).await;
     federation.remove_fault(erasure).await.unwrap();
-    wait_for_unlisted_mirror(&federation).await;
+    let is_refused = || federation.get_node(0).read_log_tail().contains("directory repair");
+    wait_until(async || is_refused()).await;
+    wait_for_repair(
+        get_directory_node(&federation),
+        json!({ "stage": "snapshots", "missing_relays": [] }),
+    )
+    .await;
+    federation.get_node(1).start().unwrap();
+    assert_eq!(account.read_texts().await, ["unread"]);
 }
 
-/// Ends the repair without any report.
 async fn restore_empty_backup(node: &Node) {
     fs::create_dir(node.root_directory.join("backup")).unwrap();
     restore_backup(node).await;
-    skip_all_relays(node).await;
-}
-
-pub(super) async fn skip_all_relays(node: &Node) {
-    let command = ["repair", "--skip-missing", "--yes"];
-    wait_until(async || run_command(node, &command).await.is_success && node.is_ready().await)
-        .await;
 }
 
 /// Only relay 0 is mirrored, and only the next `mirror_count` relays accept its copy.
@@ -251,15 +285,6 @@ async fn read_takeover(federation: &TestFederation) -> Value {
     let (node, id) = (get_directory_node(federation), federation.get_relay(0).id.to_string());
     let mut takeovers = run_command(node, &["takeovers"]).await.expect_success().into_iter();
     takeovers.find(|takeover| takeover["relay"] == id).unwrap_or_default()
-}
-
-async fn wait_for_return_blocker(federation: &TestFederation, expected: RelayId) {
-    wait_until(async || {
-        let takeover = read_takeover(federation).await;
-        assert_eq!(takeover["phase"], "returning");
-        takeover["wait_reason"].to_string().contains(&expected.to_string())
-    })
-    .await;
 }
 
 /// Asserts that the start of relay 0 waits for a mirror that its register does not list.

@@ -3,11 +3,13 @@
 use rand::{Rng, SeedableRng};
 use rand_xoshiro::Xoshiro256PlusPlus;
 use vireo_core::{AccountState, Input};
-use vireo_protocol::directory::Admission;
-use vireo_protocol::{CommittedRoute, PeerMessage, Pull, PullReply, PullResult};
+use vireo_directory_core::RELAY_CONTACT_TIMEOUT;
+use vireo_protocol::{CommittedRoute, PeerMessage, Pull, PullReply, PullResult, Route};
+use vireo_state::prefixes::directory::REPORTS;
 
 use super::actions::Action;
-use super::repair::{READABLE, RepairCondition};
+use super::late_changes::build_relay_key;
+use super::repair::{HOSTILE, RepairCondition};
 use super::world::*;
 use crate::fixtures::*;
 
@@ -18,9 +20,10 @@ pub(super) fn run_seed(seed: u64, without: Option<RepairCondition>) -> Result<()
         World::replay_lost_route,
         World::lose_unwitnessed_recovery,
         World::lose_unwitnessed_takeover,
-        World::skip_exporter,
-        World::skip_unfinished_import,
-        World::skip_source,
+        World::take_over_only_witness,
+        World::take_over_unfinished_import,
+        World::omit_source,
+        World::lose_source_of_new_account,
     ];
     scenarios.into_iter().try_for_each(|run_scenario| {
         let mut world = World::new(Xoshiro256PlusPlus::seed_from_u64(seed), None);
@@ -44,7 +47,7 @@ impl World {
             self.restart_relay(0);
         }
         self.stopped_relay = Some(NEW_HOME);
-        self.restore_and_repair(&[]);
+        self.restore_and_repair();
         self.check_old_copies()
     }
 
@@ -57,11 +60,10 @@ impl World {
         let routes = if is_recorded { self.list_routes(EXPORT) } else { Vec::new() };
         self.nodes.truncate(RELAY_COUNT);
         self.stopped_relay = Some(NEW_HOME);
-        self.restore_and_repair(&routes);
+        self.restore_and_repair();
+        self.restore_routes(EXPORTER, routes);
         if is_lost {
-            self.run_transaction(|transaction| {
-                transaction.set_admission(create_relay_id(NEW_HOME), Admission::Decommissioned)
-            });
+            self.declare_new_home_lost();
         }
         self.start_former_home();
         if is_lost { self.run_beside_stopped_home() } else { self.check_old_copies() }
@@ -69,7 +71,7 @@ impl World {
 
     fn lose_unwitnessed_recovery(&mut self) -> Result<(), String> {
         self.recover_without_witness();
-        self.restore_and_repair(&[]);
+        self.restore_and_repair();
         self.start_former_home();
         self.check_old_copies()
     }
@@ -89,52 +91,45 @@ impl World {
         self.stopped_relay = Some(NEW_HOME);
     }
 
-    /// Relay 0 is cut off but keeps its lease, and the exporter has not stored the snapshot.
+    /// Relay 0 is cut off but keeps its lease, and no relay has stored the snapshot of its takeover. It switches
+    /// its mirrors before the new home has reported its routes.
     fn lose_unwitnessed_takeover(&mut self) -> Result<(), String> {
-        let evidence = self.repair.evidence[EXPORTER].clone();
+        let evidence = self.repair.evidence.clone();
         self.is_silent = true;
         self.run_takeover()?;
         self.nodes.truncate(RELAY_COUNT);
-        (self.repair.evidence[EXPORTER], self.stopped_relay) = (evidence, Some(NEW_HOME));
-        self.restore_and_repair(&[]);
+        (self.repair.evidence, self.stopped_relay) = (evidence, Some(NEW_HOME));
         self.is_silent = false;
+        self.restore_and_repair();
+        self.send_report(NEW_HOME);
+        self.run_transaction(|transaction| transaction.advance_repair());
         self.append_segment(self.mirror_epoch);
         self.send_report(0);
-        self.finish_return();
         self.check_old_copies()
     }
 
-    /// The exporter reports after the repair, and before the destination is declared lost.
-    fn skip_exporter(&mut self) -> Result<(), String> {
-        self.is_silent = true;
-        self.run_takeover()?;
-        let mut routes = Vec::new();
-        if self.nodes.len() > EXPORT {
-            // An exporter looks for recoveries before it saves its record.
-            self.commit_departures(EXPORT);
-            routes = self.list_routes(EXPORT);
-        }
-        self.nodes.truncate(RELAY_COUNT);
-        self.stopped_relay = Some(EXPORTER);
-        self.restore_and_repair(&[]);
-        self.stopped_relay = Some(NEW_HOME);
-        if self.omits(RepairCondition::DeferRoutes) {
-            self.send_report(EXPORTER);
-        }
-        self.restore_routes(EXPORTER, routes);
-        self.send_report(EXPORTER);
-        self.run_transaction(|transaction| {
-            transaction.set_admission(create_relay_id(NEW_HOME), Admission::Decommissioned)
-        });
-        self.start_former_home();
+    /// An account has moved to relay 0 and got messages there. Its former home is still fenced.
+    fn take_over_only_witness(&mut self) -> Result<(), String> {
+        let account = self.commit_move().account;
+        self.deliver_all_packets();
         self.advance_time();
-        self.finish_return();
-        self.run_beside_stopped_home()?;
-        self.can_serve(0).then_some(()).ok_or("relay 0 does not return".into())
+        self.repair.backups[0] = self.directory_state.clone();
+        let input = self.create_placement(account, 0);
+        self.run_node(0, Some(input));
+        self.deliver_until(|world| world.nodes[0].get_served_route(account).is_some());
+        self.stopped_relay = Some(NEW_HOME);
+        for _ in 0..8 {
+            self.apply_action(Action::SubmitMessage);
+            self.deliver_all_packets();
+        }
+        (self.stopped_relay, self.is_silent) = (None, true);
+        self.restore_and_repair();
+        self.take_over_former_home()?;
+        self.check_liveness()
     }
 
     /// The fence cannot end by itself: for relay 2 and the directory, relay 0 may have the account.
-    fn skip_unfinished_import(&mut self) -> Result<(), String> {
+    fn take_over_unfinished_import(&mut self) -> Result<(), String> {
         let account = self.commit_move().account;
         self.deliver_all_packets();
         let input = self.create_placement(account, 0);
@@ -144,12 +139,13 @@ impl World {
             summary.is_some_and(|summary| summary.state == AccountState::Fenced)
         });
         self.is_silent = true;
-        self.restore_and_repair(&[]);
+        self.restore_and_repair();
+        self.take_over_former_home()?;
         self.check_liveness()
     }
 
-    /// Only relay 0 has learned of the move, and has deleted its copy.
-    fn skip_source(&mut self) -> Result<(), String> {
+    /// Only relay 0 has learned of the move, and has deleted its copy. The repair ends without it.
+    fn omit_source(&mut self) -> Result<(), String> {
         let account = self.commit_move().account;
         self.stopped_relay = Some(NEW_HOME);
         while self.nodes[0].summarize_account(account).map(|summary| summary.state)
@@ -160,7 +156,8 @@ impl World {
         }
         (self.stopped_relay, self.is_silent, self.is_sealed) = (None, true, true);
         self.restart_relay(NEW_HOME);
-        self.restore_and_repair(&[]);
+        self.restore_and_repair();
+        self.end_repair_without(0);
         for _ in 0..self.random.random_range(1..40) {
             self.advance_time();
             if self.omits(RepairCondition::KeepVoidImports) {
@@ -172,6 +169,49 @@ impl World {
         (0..RELAY_COUNT).for_each(|index| _ = self.compare_accounts(index));
         self.advance_time();
         self.check_liveness()
+    }
+
+    /// An account is newer than the backup, and its move is in any of its steps when its source is lost.
+    fn lose_source_of_new_account(&mut self) -> Result<(), String> {
+        let first_route = Route::new(create_account_id(ACCOUNT_COUNT), create_relay_id(NEW_HOME));
+        let (account, place) = (first_route.account, |placement| {
+            Some(Input::Place { request_id: 0, placement, settings: None })
+        });
+        self.run_node(NEW_HOME, place(create_initial_placement(first_route)));
+        self.deliver_all_packets();
+        let known_route = self.read_register(account).route;
+        self.run_node(0, place(create_move(first_route.move_to(create_relay_id(0)))));
+        for _ in 0..self.random.random_range(0..10) {
+            std::mem::take(&mut self.packets)
+                .into_iter()
+                .for_each(|packet| self.deliver_packet(packet));
+        }
+        self.stopped_relay = Some(NEW_HOME);
+        self.restore_and_repair();
+        self.declare_new_home_lost();
+        for _ in 0..self.random.random_range(0..20) {
+            self.advance_time();
+            self.deliver_all_packets();
+        }
+        // The device presents the route in its profile.
+        self.restore_routes(HOSTILE, vec![known_route]);
+        let route = self.find_route(account).ok_or("the device cannot restore its route")?;
+        let home = self.random.random_range(0..NEW_HOME);
+        for _ in 0..40 {
+            if (0..NEW_HOME).any(|index| self.nodes[index].get_served_route(account).is_some()) {
+                return Ok(());
+            }
+            self.run_node(
+                home,
+                place(create_initial_placement(route.recover_at(create_relay_id(home)))),
+            );
+            self.advance_time();
+            self.deliver_all_packets();
+        }
+        Err(format!(
+            "{account} cannot be recovered at relay {home}: {:?}",
+            self.nodes[home].summarize_account(account)
+        ))
     }
 
     /// Makes each destination believe that its source has the account.
@@ -188,15 +228,48 @@ impl World {
     }
 
     pub(super) fn start_former_home(&mut self) {
-        self.restart_relay(0);
-        self.send_report(0);
+        self.is_silent = false;
+        for _attempt in 0..2 {
+            self.send_report(0);
+            self.run_transaction(|transaction| transaction.advance_repair());
+            self.restart_relay(0);
+        }
+        self.continue_repair();
         self.finish_return();
+    }
+
+    pub(super) fn declare_new_home_lost(&mut self) {
+        let relay = create_relay_id(NEW_HOME);
+        let result = self.run_transaction(|transaction| transaction.declare_relay_lost(relay));
+        assert_eq!(result, Some(None), "relay 2 is silent");
+        for node in &mut self.nodes {
+            node.shared.decommissioned_relay = Some(relay);
+        }
+        self.continue_repair();
+    }
+
+    /// Ends the repair by a takeover of the silent relay 0.
+    pub(super) fn take_over_former_home(&mut self) -> Result<(), String> {
+        for _stage in 0..3 {
+            self.resolve_absence();
+            self.continue_repair();
+        }
+        (!self.is_repairing()).then_some(()).ok_or("the takeover does not end the repair".into())
+    }
+
+    /// Ends the repair as if it did not know relay `index`, or as a directory of release ae6e30d that skips it.
+    pub(super) fn end_repair_without(&mut self, index: usize) {
+        while self.is_repairing() {
+            self.finish_empty_report(index);
+            self.continue_repair();
+        }
+        build_relay_key(REPORTS, index).delete(&mut self.directory_state);
     }
 
     /// Neither home has learned of the route, but relay 1 has read it.
     fn replay_lost_route(&mut self) -> Result<(), String> {
         let message = PeerMessage::RouteUpdate(self.commit_move());
-        self.restore_and_repair(&[]);
+        self.restore_and_repair();
         let source = if self.omits(RepairCondition::ConfirmRouteUpdates) { NEW_HOME } else { 1 };
         self.deliver_packet(Packet::Message { source, target: 0, message });
         self.check_liveness()
@@ -218,20 +291,24 @@ impl World {
         }
     }
 
-    /// Forces a bootstrap from the backup, and skips the relays that are not running.
-    pub(super) fn restore_and_repair(&mut self, exported_routes: &[CommittedRoute]) {
+    /// Forces a bootstrap from the backup. The repair ends unless a relay is not running.
+    pub(super) fn restore_and_repair(&mut self) {
         self.packets.clear();
         self.restart_directory(self.repair.backups[0].clone());
         self.run_transaction(|transaction| transaction.start_term(Some(1), true));
-        let running = usize::from(self.is_silent)..self.stopped_relay.unwrap_or(RELAY_COUNT);
-        while let Some(status) =
-            self.run_transaction(|transaction| transaction.read_repair_status()).expect(READABLE)
-        {
-            self.restore_routes(EXPORTER, exported_routes.to_vec());
-            running.clone().for_each(|index| _ = self.send_report(index));
-            self.run_transaction(|transaction| transaction.end_repair_stage(status.report));
+        self.time += RELAY_CONTACT_TIMEOUT;
+        self.continue_repair();
+    }
+
+    /// Lets the running relays report, and return if that ends the repair.
+    pub(super) fn continue_repair(&mut self) {
+        let mut running = Vec::from_iter(usize::from(self.is_silent)..RELAY_COUNT);
+        running.retain(|&index| self.stopped_relay != Some(index));
+        for _stage in 0..2 {
+            running.iter().for_each(|&index| _ = self.send_report(index));
+            self.run_transaction(|transaction| transaction.advance_repair());
         }
-        running.for_each(|index| _ = self.compare_accounts(index));
+        running.into_iter().for_each(|index| _ = self.compare_accounts(index));
     }
 
     pub(super) fn run_beside_stopped_home(&mut self) -> Result<(), String> {
@@ -255,8 +332,8 @@ impl World {
         self.run_beside_stopped_home()?;
         self.stopped_relay = None;
         self.restart_relay(NEW_HOME);
-        self.send_report(NEW_HOME);
-        (0..RELAY_COUNT).for_each(|index| _ = self.compare_accounts(index));
+        self.continue_repair();
+        self.start_former_home();
         self.advance_time();
         self.check_liveness()
     }
@@ -268,23 +345,7 @@ pub(super) const NEW_HOME: usize = 2;
 mod tests {
     use vireo_state::prefixes::directory::{RECEIPTS, RELAYS};
 
-    use super::super::late_changes::build_relay_key;
     use super::*;
-
-    #[test]
-    fn export_reports_for_a_skipped_relay_that_has_returned_without_its_report() {
-        let mut world = World::new(Xoshiro256PlusPlus::seed_from_u64(0), None);
-        world.repair.backups.push(world.directory_state.clone());
-        world.is_silent = true;
-        world.restore_and_repair(&[]);
-        world.restart_relay(0);
-        world.finish_return().unwrap();
-        world.is_silent = true;
-        (0..5).for_each(|_| world.advance_time());
-        world.start_export(create_account_id(0)).unwrap();
-        world.refresh_unreported_relays(NEW_HOME);
-        assert_eq!(world.nodes[NEW_HOME].shared.unreported_relays.relays, []);
-    }
 
     #[test]
     #[should_panic(expected = "relay 0 serves an older copy")]
@@ -295,10 +356,8 @@ mod tests {
         world
             .deliver_until(|world| world.nodes[NEW_HOME].get_served_route(route.account).is_some());
         world.stopped_relay = Some(NEW_HOME);
-        world.restore_and_repair(&[]);
-        world.run_transaction(|transaction| {
-            transaction.set_admission(route.home, Admission::Decommissioned)
-        });
+        world.restore_and_repair();
+        world.declare_new_home_lost();
         (0..8).try_for_each(|_| world.run_beside_stopped_home()).unwrap();
     }
 
@@ -308,10 +367,8 @@ mod tests {
         let mut world = World::new(Xoshiro256PlusPlus::seed_from_u64(0), None);
         world.repair.backups.push(world.directory_state.clone());
         world.recover_without_witness();
-        world.restore_and_repair(&[]);
-        world.run_transaction(|transaction| {
-            transaction.set_admission(create_relay_id(NEW_HOME), Admission::Decommissioned)
-        });
+        world.restore_and_repair();
+        world.declare_new_home_lost();
         world.start_former_home();
         world.run_beside_stopped_home().unwrap();
     }
@@ -330,21 +387,8 @@ mod tests {
             evidence.snapshots.remove(&create_relay_id(NEW_HOME));
         }
         world.recover_without_witness();
-        world.restore_and_repair(&[]);
+        world.restore_and_repair();
         world.start_former_home();
         world.run_beside_stopped_home().unwrap();
-    }
-
-    #[test]
-    #[should_panic(expected = "relay 0 waits for the skipped relay")]
-    fn restarted_relay_serves_while_an_unrelated_relay_is_skipped() {
-        let mut world = World::new(Xoshiro256PlusPlus::seed_from_u64(0), None);
-        world.repair.backups.push(world.directory_state.clone());
-        (world.is_silent, world.stopped_relay) = (true, Some(NEW_HOME));
-        world.restore_and_repair(&[]);
-        world.time = world.lease_ends[0];
-        world.start_former_home();
-        world.advance_time();
-        assert!(world.can_serve(0), "relay 0 waits for the skipped relay");
     }
 }
