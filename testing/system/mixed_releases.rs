@@ -2,6 +2,8 @@
 //!
 //! These tests run `VIREO_OLD_BIN_DIR/ae6e30d/vireo`.
 
+mod settings;
+
 use vireo_cluster::Node;
 use vireo_faults::Fault;
 use vireo_protocol::MessageStatus;

@@ -28,7 +28,7 @@ pub(super) async fn destroy_home(federation: &TestFederation) {
     destroy_relay(federation, 1).await;
 }
 
-pub(super) async fn destroy_relay(federation: &TestFederation, relay_index: usize) {
+pub(crate) async fn destroy_relay(federation: &TestFederation, relay_index: usize) {
     federation.get_node(relay_index).kill().await.unwrap();
     let config = federation.get_node(relay_index).config_path.to_str().unwrap();
     run_cli(&["relay", "decommission", "--yes", "--discard-accounts", "--config", config], "")

@@ -3,10 +3,12 @@
 use axum::http::StatusCode;
 use vireo_client::session::DeviceSession;
 use vireo_client::{AccountId, Client, ExpiryReason, MessageStatus};
+use vireo_directory_client::DirectoryClient;
 use vireo_faults::{Fault, Target};
+use vireo_protocol::directory::ReadSettings;
 use vireo_protocol::{
-    AccountRequest, Cursor, EncryptionKey, Prekey, PrekeyUpload, ReadTimeline, SettingsQuery,
-    StandbyPreferences, encode,
+    AccountRequest, Cursor, EncryptionKey, Prekey, PrekeyUpload, ReadTimeline, SecretKey,
+    SettingsQuery, StandbyPreferences, encode,
 };
 
 use super::account_state::{destroy_home, recover_from_key};
@@ -301,4 +303,52 @@ async fn imported_key_revives_no_lifted_block() {
     flush_own_notices(&apply_timeout(Client::import_key(path, &export, "p")).await.unwrap()).await;
     scenario.synchronize_device("phone").await;
     assert_eq!(scenario.send_from_contact().await, MessageStatus::Delivered);
+}
+
+#[tokio::test]
+async fn late_block_does_not_replace_an_unblock_of_an_http_client_at_the_new_home() {
+    let scenario = Scenario::start().await;
+    let (federation, sender) = (&scenario.federation, scenario.contact.account());
+    let plain_device = scenario.add_plain_device().await;
+    scenario.synchronize_device("laptop").await;
+    let phone = federation.open_client("phone").await;
+    apply_timeout(phone.synchronize()).await.unwrap();
+    // The block stays unrecorded, as in a directory outage.
+    let sql = "CREATE TRIGGER fail BEFORE INSERT ON properties WHEN new.name = 'settings_exchange'
+               BEGIN SELECT raise(ABORT, 'killed'); END";
+    federation.edit_profile("phone", sql);
+    apply_timeout(phone.set_blocked(sender, true)).await.unwrap_err();
+    assert_eq!(scenario.send_from_contact().await, BLOCKED);
+    drop(phone);
+    destroy_home(federation).await;
+    federation.edit_profile("phone", "DROP TRIGGER fail");
+    scenario.recover_account("laptop").await;
+
+    let request = AccountRequest::SetBlocked { sender, blocked: false };
+    apply_timeout(plain_device.session.update_account(request)).await.unwrap();
+    scenario.synchronize_device("phone").await;
+    assert_eq!(scenario.send_from_contact().await, MessageStatus::Delivered);
+}
+
+#[tokio::test]
+async fn record_is_not_encrypted_for_a_reinstated_device() {
+    let federation = TestFederation::start(1).await;
+    let phone = federation.create_client("phone", 0).await;
+    let stolen = link_device(&federation, &phone, "stolen", false).await.device();
+    let (account, watch) =
+        (phone.account(), link_device(&federation, &phone, "watch", false).await);
+    // The watch has seen a revocation that a recovery has undone, and cannot repeat it.
+    let revocations =
+        String::from_iter(encode(&vec![stolen]).iter().map(|byte| format!("{byte:02x}")));
+    federation
+        .edit_profile("watch", &format!("UPDATE device_lists SET revocations = x'{revocations}'"));
+    drop(phone);
+    apply_timeout(watch.set_blocked(SecretKey::generate().to_id(), true)).await.unwrap();
+
+    let directory = DirectoryClient::new(federation.client.info().clone(), Default::default());
+    let record = directory.execute_request(ReadSettings(account)).await.unwrap().unwrap();
+    for (reader, wrapped_key) in record.list_readers().zip(&record.wrapped_keys) {
+        assert_eq!(*wrapped_key == [0; 32], reader == stolen.0);
+    }
+    assert_eq!(record.wrapped_keys.len(), 4);
 }

@@ -6,7 +6,7 @@ use vireo_client::{
     Client, Draft, EntryKind, ExpiryReason, GroupChangeKind, GroupStatus, SentStatus,
 };
 use vireo_faults::Fault;
-use vireo_protocol::SecretKey;
+use vireo_protocol::{ReadTimeline, SecretKey};
 
 use super::devices::link_device;
 use super::groups::{
@@ -295,4 +295,31 @@ async fn revocation_ends_the_chain_of_another_member() {
     deliver_text(&bob, group, "after").await;
     assert_ne!(load_chain_id(), Some(chain_id));
     assert_eq!(read_texts(&alice).await, ["before", "after"]);
+}
+
+#[tokio::test]
+async fn restored_sender_omits_a_removed_member_although_the_notice_is_trimmed() {
+    let federation = TestFederation::start_with(2, |spec| {
+        spec.cluster.relays[1].config_overrides = toml::toml! { limits.timeline_retention = "1s" }
+    })
+    .await;
+    let [alice, bob, mallory] = create_clients(&federation, ["alice", "bob", "mallory"]).await;
+    let group = create_group(&alice, &[&bob, &mallory]).await;
+    federation.back_up_profile("bob", "backup");
+    apply_timeout(alice.remove_members(group, &[mallory.account()])).await.unwrap();
+    wait_for_members(&bob, group, &[&alice, &bob]).await;
+    let (session, after) =
+        (federation.start_device_session("bob"), bob.synchronize().await.unwrap());
+    let read = ReadTimeline { after, limit: 1, archived: false };
+    wait_until(async || {
+        session.read_timeline(read).await.unwrap().first_retained_position > after.position
+    })
+    .await;
+    drop(bob);
+
+    let bob = federation.open_client("backup").await;
+    let outcomes =
+        bob.list_member_outcomes(deliver_text(&bob, group, "text").await.id).await.unwrap();
+    assert_eq!(Vec::from_iter(outcomes.iter().map(|outcome| outcome.account)), [alice.account()]);
+    wait_for_texts(&alice, &["text"]).await;
 }

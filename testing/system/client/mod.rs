@@ -1,6 +1,6 @@
 //! The encrypted client library and the user commands.
 
-mod account_state;
+pub(crate) mod account_state;
 mod addresses;
 mod approvals;
 mod archives;

@@ -55,19 +55,32 @@ async fn failure_of_an_inherited_message_is_unknown_only_after_a_restore() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "a shown message is reported as expired")]
 async fn repetition_of_a_forgotten_idempotency_key_is_not_expired() {
-    let federation = TestFederation::start(2).await;
-    let (alice, bob) = start_conversation(&federation).await;
-    federation.back_up_profile("alice", "backup");
-    let draft = Draft::new(bob.account(), "text").with_key("key");
-    assert_eq!(send_draft(&alice, draft.clone()).await, MessageStatus::Delivered);
-    bob.set_blocked(alice.account(), true).await.unwrap();
-    drop(alice);
+    for (has_other_device, is_restored) in [(false, true), (true, true), (true, false)] {
+        let federation = TestFederation::start(2).await;
+        let (alice, bob) = start_conversation(&federation).await;
+        let laptop = match has_other_device {
+            true => Some(link_device(&federation, &alice, "laptop", false).await),
+            false => None,
+        };
+        federation.back_up_profile("alice", "backup");
+        let draft = Draft::new(bob.account(), "text").with_key("key");
+        // Another device raises the home's highest key too.
+        let sender = laptop.as_ref().filter(|_| !is_restored).unwrap_or(&alice);
+        assert_eq!(send_draft(sender, draft.clone()).await, MessageStatus::Delivered);
+        bob.set_blocked(alice.account(), true).await.unwrap();
+        drop(alice);
 
-    let alice = federation.open_client("backup").await;
-    flush_own_notices(&alice).await;
-    assert_ne!(send_draft(&alice, draft).await, BLOCKED, "a shown message is reported as expired");
+        let alice = federation.open_client(if is_restored { "backup" } else { "alice" }).await;
+        flush_own_notices(&alice).await;
+        let expected = if is_restored { MessageStatus::Unknown } else { BLOCKED };
+        assert_eq!(
+            send_draft(&alice, draft).await,
+            expected,
+            "has_other_device is {has_other_device}"
+        );
+        assert_eq!(send_text(&alice, bob.account(), "no key").await, BLOCKED);
+    }
 }
 
 #[tokio::test]

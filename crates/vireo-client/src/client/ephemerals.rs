@@ -10,6 +10,7 @@ use vireo_protocol::limits::MAX_CLOCK_SKEW;
 use vireo_protocol::{AccountId, ApiError, Device, DeviceId, Digest, Ephemeral, ErrorCode, Signed};
 
 use crate::crypto::ephemerals::{open_ephemeral, seal_ephemeral};
+use crate::groups::confirmation::is_unconfirmed;
 use crate::key_fetch::fetch_device_list;
 use crate::platform::time::{Instant, timeout};
 use crate::profile::device_lists::{load_active_devices, store_device_list};
@@ -141,6 +142,9 @@ impl Client {
                 member_count,
                 MAX_EPHEMERAL_MEMBERS,
             )?;
+            if is_unconfirmed(database, group)? {
+                return Ok(Vec::new());
+            }
             list_audience(database, group, own)
         });
         let attempts = audience

@@ -50,6 +50,7 @@ use crate::profile::device_lists::store_device_list;
 use crate::profile::former_homes::store_initial_home;
 use crate::profile::properties::{Identity, Location, Property};
 use crate::session::{DeviceConfig, DeviceSession, SessionOptions};
+use crate::settings_record::previous_release::import_block_history;
 use crate::{ClientOptions, Error, Result};
 
 /// One device of one account. Clones share a connection, which closes with the last of them.
@@ -173,6 +174,7 @@ impl Client {
         let initialize = profile.write(move |database| {
             store_initial_home(database, account, location.home)?;
             initialize_reports(database, account)?;
+            import_block_history(database)?;
             Ok((load_tag_keys(database, device)?, has_queued_group_messages(database)?))
         });
         let (tag_keys, has_group_messages) = initialize.await?;

@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use futures_util::TryFutureExt;
 use serde::{Deserialize, Serialize};
 use vireo_protocol::{
     AccountId, AccountSettings, ApiError, CommittedRoute, Cursor, Device, DeviceList, ErrorCode,
@@ -176,15 +177,19 @@ impl Claim<'_> {
             key: self.account_key,
         };
         let record = self.repeat_exchange(|| exchange.fetch_record(), on_progress).await?;
-        let has_record = record.is_some();
         let has_home_answered = self.collect_settings(current, record).await?;
         let devices = match self.sole_device {
             Some(device) => vec![device],
             None => self.collect_devices(account, on_progress).await?,
         };
         let route = current.recover_at(destination);
-        let exchange = has_record.then_some(&exchange);
-        let mut settings = self.prepare_settings(exchange, route.incarnation, on_progress).await?;
+        let mark_blocks =
+            |record: &mut SettingsRecord| record.mark_claimed_blocks(route.incarnation);
+        let attempt = || exchange.update_record(mark_blocks).map_ok(|(record, _)| record);
+        let blocked_senders =
+            self.repeat_exchange(attempt, on_progress).await?.list_blocked_senders();
+        let stored = self.profile.read(StoredSettings::load_or_default).await?.settings;
+        let mut settings = AccountSettings { blocked_senders, ..stored }.get_page(None);
         if !has_home_answered {
             let attempt = || self.federation.is_account_closed(account);
             settings.closed |= self
@@ -284,18 +289,18 @@ impl Claim<'_> {
         }
     }
 
-    /// Returns `None` if the directory refuses the record, as one of an earlier release does.
+    /// Returns the profile's copy if the directory refuses the record.
     async fn repeat_exchange<Attempt: Future<Output = Result<SettingsRecord>>>(
         &self,
         attempt: impl FnMut() -> Attempt,
         on_progress: ProgressCallback<'_>,
-    ) -> Result<Option<SettingsRecord>> {
+    ) -> Result<SettingsRecord> {
         match self.federation.options().retry_request(attempt, report_retries(on_progress)).await {
             Err(Error::Refused(error)) => {
                 tracing::warn!(%error, "the directory refused the settings record");
-                Ok(None)
+                Ok(self.profile.read(SettingsRecord::load).await?.unwrap_or_default())
             }
-            result => result.map(Some),
+            result => result,
         }
     }
 
@@ -304,7 +309,7 @@ impl Claim<'_> {
     async fn collect_settings(
         &self,
         route: CommittedRoute,
-        record: Option<SettingsRecord>,
+        mut record: SettingsRecord,
     ) -> Result<bool> {
         let session =
             start_account_key_session(self.federation, self.account_key, route.home, route.rank());
@@ -318,7 +323,12 @@ impl Claim<'_> {
             let timestamp = read_home_time(&session).await?.timestamp;
             let policy =
                 fetch_standby_policy(&session, self.federation, self.profile, route.account);
-            Ok((tokio::try_join!(stored.fetch_current(&session), policy)?.0, timestamp))
+            let (changes, fetched, _) = tokio::try_join!(
+                session.get_block_changes(),
+                stored.fetch_current(&session),
+                policy
+            )?;
+            Ok((changes, fetched, timestamp))
         });
         let fetched = match fetch.await {
             Ok(Ok(fetched)) => Some(fetched),
@@ -331,52 +341,20 @@ impl Claim<'_> {
                 None
             }
         };
-        let device = self.device_key.to_id();
+        let (device, has_answered) = (self.device_key.to_id(), fetched.is_some());
         let store = self.profile.write(move |database| {
-            if let Some(mut record) = record {
-                match &fetched {
-                    Some((fetched, timestamp)) => {
-                        let time =
-                            HomeTime { incarnation: fetched.incarnation, timestamp: *timestamp };
-                        record.add_undated_blocks(&stored.own_blocks, stored.incarnation);
-                        record.observe_blocks(&fetched.settings.blocked_senders, time);
-                    }
-                    None => record
-                        .add_undated_blocks(&stored.settings.blocked_senders, route.incarnation),
-                }
-                SettingsRecord::update_stored(database, |local| local.merge(record))?;
+            if let Some((changes, fetched, timestamp)) = fetched {
+                let time = HomeTime { incarnation: fetched.incarnation, timestamp };
+                record.add_listed_changes(&changes, time.incarnation);
+                record.observe_blocks(&fetched.settings.blocked_senders, time);
+                let merged = stored.merge_into(fetched, device, UsedIncarnation::load(database)?);
+                merged.replace_if_unchanged(database, &stored)?;
+            } else {
+                record.add_undated_blocks(&stored.settings.blocked_senders, route.incarnation);
             }
-            let Some((fetched, _)) = fetched else { return Ok(false) };
-            let merged = stored.merge_into(fetched, device, UsedIncarnation::load(database)?);
-            merged.replace_if_unchanged(database, &stored).map(|()| true)
+            SettingsRecord::update_stored(database, |local| local.merge(record))
         });
-        store.await
-    }
-
-    /// Returns the settings with which `incarnation` starts. Without an `exchange`, its blocks are those that this
-    /// device last saw at a home.
-    async fn prepare_settings(
-        &self,
-        exchange: Option<&RecordExchange<'_>>,
-        incarnation: u64,
-        on_progress: ProgressCallback<'_>,
-    ) -> Result<AccountSettings> {
-        let mut record = None;
-        if let Some(exchange) = exchange {
-            let attempt =
-                || exchange.update_record(|record| record.mark_claimed_blocks(incarnation));
-            record = match self.repeat_exchange(attempt, on_progress).await? {
-                None => self.profile.read(SettingsRecord::load).await?,
-                marked => marked,
-            };
-        }
-        let prepare = self.profile.write(move |database| {
-            let mut stored = StoredSettings::load_or_default(database)?;
-            record.inspect(|record| stored.set_blocked_senders(record.list_blocked_senders()));
-            let settings = stored.prepare_recovery();
-            stored.store(database).map(|()| settings)
-        });
-        prepare.await
+        store.await.map(|_| has_answered)
     }
 
     /// Returns the newer of the profile's list and the directory's, in which each device that is known

@@ -17,13 +17,8 @@ impl Client {
     pub async fn set_blocked(&self, sender: AccountId, blocked: bool) -> Result<()> {
         let request = AccountRequest::SetBlocked { sender, blocked };
         let change = move |database: &Connection, stored: &mut StoredSettings, time| {
-            for senders in [&mut stored.settings.blocked_senders, &mut stored.own_blocks] {
-                if blocked {
-                    senders.insert(sender)
-                } else {
-                    senders.remove(&sender)
-                };
-            }
+            let senders = &mut stored.settings.blocked_senders;
+            let _ = if blocked { senders.insert(sender) } else { senders.remove(&sender) };
             SettingsRecord::update_stored(database, |record| {
                 record.set_block(sender, blocked, time)
             })

@@ -11,7 +11,7 @@ impl Client {
     pub async fn get_standby_preferences(&self) -> Result<StandbyPreferences> {
         let context = &self.context;
         context.fetch_standby_policy().await?;
-        Ok(context.choose_standby_preferences().await?.0)
+        context.choose_standby_preferences().await
     }
 
     /// Replaces the preferences for all devices; needs the account key. This raises the route

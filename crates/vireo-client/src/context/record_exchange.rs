@@ -5,12 +5,12 @@ use vireo_protocol::directory::{
     ReadSettings, RecordDeviceList, RecordSettings, SealedSettings, TypedRequest,
 };
 use vireo_protocol::{
-    AccountId, CommittedRoute, FederationId, SecretKey, Signed, StandbyPolicy, encode,
+    AccountId, CommittedRoute, ErrorCode, FederationId, SecretKey, Signed, StandbyPolicy, encode,
 };
 
 use crate::crypto::settings::{open_settings, seal_settings};
 use crate::profile::Profile;
-use crate::profile::device_lists::load_device_list;
+use crate::profile::device_lists::{load_device_list, load_revocations};
 use crate::profile::properties::Property;
 use crate::settings_record::SettingsRecord;
 use crate::{Error, Result};
@@ -28,21 +28,23 @@ pub(crate) struct RecordExchange<'a> {
 impl RecordExchange<'_> {
     /// Merges the directory's copy into the profile's, and returns the result.
     pub async fn fetch_record(&self) -> Result<SettingsRecord> {
-        self.merge_into_profile(self.read_record().await?.1).await
+        self.merge_into_profile(self.read_record().await?.unwrap_or_default().1).await
     }
 
-    /// Merges the two copies, applies `update`, and stores the result in both. Returns it.
+    /// Merges the two copies, applies `update`, and stores the result in both. Returns it, and `false` if the
+    /// directory is of ae6e30d, which has no copy.
     pub async fn update_record(
         &self,
         update: impl Fn(&mut SettingsRecord),
-    ) -> Result<SettingsRecord> {
+    ) -> Result<(SettingsRecord, bool)> {
         for _ in 0..MAX_ATTEMPT_COUNT {
-            let (previous, shared) = self.read_record().await?;
+            let stored = self.read_record().await?;
+            let (is_shared, (previous, shared)) = (stored.is_some(), stored.unwrap_or_default());
             let mut record = self.merge_into_profile(shared.clone()).await?;
             update(&mut record);
-            if self.write_record(previous, &shared, record.to_shared_part()).await? {
+            if !is_shared || self.write_record(previous, &shared, record.to_shared_part()).await? {
                 self.merge_into_profile(record.clone()).await?;
-                return Ok(record);
+                return Ok((record, is_shared));
             }
         }
         let detail =
@@ -50,11 +52,14 @@ impl RecordExchange<'_> {
         Err(Error::Unreachable(detail))
     }
 
-    async fn read_record(&self) -> Result<(Option<SealedSettings>, SettingsRecord)> {
-        let Some(sealed) = self.execute_request(ReadSettings(self.account)).await? else {
-            return Ok(Default::default());
+    /// Returns `None` if the directory stores no records.
+    async fn read_record(&self) -> Result<Option<(Option<SealedSettings>, SettingsRecord)>> {
+        let sealed = match self.execute_request(ReadSettings(self.account)).await {
+            Ok(Some(sealed)) => sealed.authenticate(self.federation)?.into_inner().record,
+            Ok(None) => return Ok(Some(Default::default())),
+            Err(error) if error.is_refusal(ErrorCode::InvalidRequest) => return Ok(None),
+            Err(error) => return Err(error),
         };
-        let sealed = sealed.authenticate(self.federation)?.into_inner().record;
         if sealed.account != self.account {
             let detail = format!(
                 "got the settings of {}, expected those of {}",
@@ -72,7 +77,7 @@ impl RecordExchange<'_> {
         });
         // The account key decrypts every valid record, so it may replace one that it cannot read.
         let record = record.or_else(|| self.has_account_key().then(Default::default));
-        Ok((Some(sealed), record.ok_or(Error::MissingAccountKey)?))
+        Ok(Some((Some(sealed), record.ok_or(Error::MissingAccountKey)?)))
     }
 
     async fn merge_into_profile(&self, other: SettingsRecord) -> Result<SettingsRecord> {
@@ -95,11 +100,14 @@ impl RecordExchange<'_> {
     ) -> Result<bool> {
         let account = self.account;
         let load = self.profile.read(move |database| {
-            Ok((CommittedRoute::load(database)?, load_device_list(database, account)?))
+            let revoked = load_revocations(database, account)?;
+            Ok((CommittedRoute::load(database)?, load_device_list(database, account)?, revoked))
         });
-        let (route, known_list) = load.await?;
+        let (route, known_list, mut revoked) = load.await?;
         let (version, previous_list) =
             previous.map_or((0, None), |sealed| (sealed.version, sealed.devices));
+        let previous_devices = previous_list.iter().flat_map(|list| &list.devices);
+        revoked.extend(previous_devices.filter(|device| device.revoked).map(|device| device.id));
         let devices = (known_list.into_iter().chain(previous_list.clone()))
             .max_by_key(|list| list.version)
             .filter(|list| list.devices.len() <= RecordDeviceList::MAX_DEVICE_COUNT);
@@ -116,7 +124,7 @@ impl RecordExchange<'_> {
             wrapped_keys: Vec::new(),
             ciphertext: Default::default(),
         };
-        seal_settings(&mut sealed, &encode(&record));
+        seal_settings(&mut sealed, &encode(&record), &revoked);
         self.execute_request(RecordSettings(Box::new(self.key.sign(self.federation, sealed)))).await
     }
 

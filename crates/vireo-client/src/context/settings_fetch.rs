@@ -24,7 +24,7 @@ impl StoredSettings {
             let mut settings = page.settings.unwrap_or(known);
             let is_last_page = settings.blocked_senders.len() < MAX_PAGE_BLOCKED_SENDERS;
             settings.blocked_senders.append(&mut current.settings.blocked_senders);
-            current = Self { incarnation: page.incarnation, ..settings.into() };
+            (current.incarnation, current.settings) = (page.incarnation, settings);
             if is_last_page {
                 return Ok(current);
             }

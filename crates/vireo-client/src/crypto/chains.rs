@@ -83,11 +83,17 @@ pub(crate) fn store_inbound_chain(
     };
     let pickle = encode_pickle(&InboundGroupSession::new(&key, SESSION_CONFIG).pickle())?;
     // An archive can bring a chain again, at an index that this device has passed.
-    let sql = "INSERT OR IGNORE INTO inbound_chains VALUES (NULL, ?, ?, ?, ?, ?)";
+    let sql = "INSERT OR IGNORE INTO inbound_chains VALUES (NULL, ?, ?, ?, ?, ?, 0)";
     database.execute_cached(sql, (Encoded(peer), id, label.group.0, pickle, now.0))?;
     let sql = "DELETE FROM inbound_chains WHERE id IN (SELECT id FROM inbound_chains
                WHERE peer = ? AND group_id = ? ORDER BY id DESC LIMIT -1 OFFSET ?)";
     database.execute_cached(sql, (Encoded(peer), label.group.0, MAX_CHAINS_PER_PEER)).map(drop)
+}
+
+/// Returns whether a removed device of this account may have the chain `id` of `peer`.
+pub(crate) fn is_chain_exposed(database: &Connection, peer: Peer, id: ChainId) -> Result<bool> {
+    let sql = "SELECT 1 FROM inbound_chains WHERE peer = ? AND chain_id = ? AND is_exposed";
+    Ok(database.prepare_cached(sql)?.exists((Encoded(peer), id))?)
 }
 
 /// Unwraps a content key from `peer`, and advances its chain past it. Also returns the chain's group. The inner

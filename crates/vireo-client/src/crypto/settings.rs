@@ -3,16 +3,17 @@
 //! Each write has a new content key, so no key is passed in a link, and a revoked device reads no later version.
 
 use vireo_protocol::directory::SealedSettings;
-use vireo_protocol::{Digest, SecretKey, compute_shared_secret};
+use vireo_protocol::{DeviceId, Digest, SecretKey, compute_shared_secret};
 
 use super::cipher::{decrypt_once, encrypt_once};
 
-/// Sets the keys and the ciphertext of `settings`.
-pub(crate) fn seal_settings(settings: &mut SealedSettings, plaintext: &[u8]) {
+/// Sets the keys and the ciphertext of `settings`. A recovery can have made `revoked` devices active in its list.
+pub(crate) fn seal_settings(settings: &mut SealedSettings, plaintext: &[u8], revoked: &[DeviceId]) {
     let (ephemeral_key, content_key) = (SecretKey::generate(), rand::random());
     settings.ephemeral_key = ephemeral_key.to_id();
     let wrap_key = |reader| {
-        let shared_secret = compute_shared_secret(&ephemeral_key, &reader);
+        let shared_secret = compute_shared_secret(&ephemeral_key, &reader)
+            .filter(|_| !revoked.contains(&DeviceId(reader)));
         shared_secret.map_or([0; 32], |secret| mask_key(content_key, secret, settings, reader))
     };
     settings.wrapped_keys = settings.list_readers().map(wrap_key).collect();
@@ -67,7 +68,7 @@ mod tests {
             wrapped_keys: Vec::new(),
             ciphertext: Default::default(),
         };
-        seal_settings(&mut settings, b"text");
+        seal_settings(&mut settings, b"text", &[]);
         let is_readable = |key| open_settings(&settings, key).is_some_and(|text| text == b"text");
         assert_eq!(keys.each_ref().map(is_readable), [true, false, true, false]);
         assert_eq!(settings.wrapped_keys.len(), 2);

@@ -415,10 +415,13 @@ impl Groups<'_> {
         };
         ids.retain(|id| !known_ids.contains(id));
         let byte_count = ids.iter().map(|id| encode(&state.records[id]).len()).sum();
-        if !ids.is_empty() && self.use_quota(account, byte_count)? {
-            self.queue_records(state, account, ids)?;
+        let lacks_records = known_ids.iter().any(|id| !state.records.contains_key(id));
+        // The digest confirms the member's records.
+        let summary = (is_member && !lacks_records).then(|| state.summarize_records());
+        if (!ids.is_empty() || summary.is_some()) && self.use_quota(account, byte_count)? {
+            self.queue_summarized_records(state, account, ids, summary, false)?;
         }
-        if known_ids.iter().any(|id| !state.records.contains_key(id)) {
+        if lacks_records {
             self.request_records(state.id, account, Some(state.summarize_records()), peer_summary)?;
         }
         Ok(())
@@ -436,14 +439,16 @@ impl Groups<'_> {
         let is_left_to_others = peer.record_count < summary.records.record_count
             && !summary.is_admin
             && rand::random_range(0..summary.member_count) >= EXPECTED_ANSWER_COUNT;
-        if peer == summary.records || is_left_to_others {
+        if peer == summary.records {
+            return self.record_confirmation(group, account, summary);
+        } else if is_left_to_others {
             return Ok(());
         }
         self.request_records(group, account, Some(summary.records), peer)
     }
 
     /// `own` is `None` if this device does not have the group.
-    fn request_records(
+    pub fn request_records(
         self,
         group: GroupId,
         account: AccountId,
@@ -500,7 +505,12 @@ impl Groups<'_> {
             && repairs.charge_quota(account, byte_count).map(|()| true)?)
     }
 
-    fn queue_group_job(self, group: GroupId, account: AccountId, job: GroupJob) -> Result<()> {
+    pub(super) fn queue_group_job(
+        self,
+        group: GroupId,
+        account: AccountId,
+        job: GroupJob,
+    ) -> Result<()> {
         queue_job(self.database, account, &Job::Group(group, job), &[]).map(drop)
     }
 }

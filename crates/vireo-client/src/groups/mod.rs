@@ -2,6 +2,7 @@
 //!
 //! A group's messages take the path of one-to-one messages; `profile::deliveries` describes their rows.
 
+pub(crate) mod confirmation;
 pub(crate) mod exchange;
 pub(crate) mod listing;
 mod membership;

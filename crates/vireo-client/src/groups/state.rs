@@ -294,6 +294,7 @@ impl Groups<'_> {
             "DELETE FROM group_members WHERE group_id = ?",
             "DELETE FROM group_exchanges WHERE group_id = ?",
             "DELETE FROM inbound_chains WHERE group_id = ?",
+            "DELETE FROM unconfirmed_groups WHERE group_id = ?",
         ] {
             self.database.execute_cached(sql, [group.0])?;
         }

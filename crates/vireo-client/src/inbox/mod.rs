@@ -18,6 +18,7 @@ use crate::conversations::deletion::delete_obsolete_deletions;
 use crate::crypto::ratchets::delete_obsolete_keys;
 use crate::entry::START_CURSOR;
 use crate::former_homes::Trigger;
+use crate::groups::confirmation::require_confirmations;
 use crate::pages::capacity::take_storable_items;
 use crate::pages::positions::{Item, check_positions, verify_signatures};
 use crate::peer::Recipient;
@@ -171,11 +172,14 @@ fn store_items(
                 Entry { cursor, appended_at, kind: reader.open_event(event, signature)? }
             }
             Item::Dropped { last, .. } if last <= stored => continue,
-            Item::Dropped { first_position, last } => Entry {
-                cursor: last,
-                appended_at: now,
-                kind: EntryKind::Dropped { first_position },
-            },
+            Item::Dropped { first_position, last } => {
+                require_confirmations(database)?;
+                Entry {
+                    cursor: last,
+                    appended_at: now,
+                    kind: EntryKind::Dropped { first_position },
+                }
+            }
         };
         has_only_messages &= matches!(entry.kind, EntryKind::Message { .. });
         has_gap |= matches!(entry.kind, EntryKind::Reset | EntryKind::Dropped { .. });

@@ -14,9 +14,8 @@ use crate::pages::PageReader;
 use crate::pages::positions::Item;
 use crate::payload::notice::{Archive, Notice};
 use crate::profile::former_homes::{list_unread_archives, restore_former_homes};
-use crate::profile::groups::DetectedRestore;
 use crate::profile::history::load_cursor;
-use crate::profile::properties::Property;
+use crate::profile::properties::record_restore;
 use crate::reader::replay::Replay;
 
 impl Replay {
@@ -59,7 +58,7 @@ impl Replay {
         }
         let unread_archives = archives.list_unread();
         let restore = context.profile.write(move |database| {
-            DetectedRestore.store(database)?;
+            record_restore(database)?;
             restore_former_homes(database, acknowledged.incarnation, unread_archives)
         });
         restore.await?;

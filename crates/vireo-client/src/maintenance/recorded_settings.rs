@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use rusqlite::Connection;
 use serde::{Deserialize, Serialize};
-use vireo_protocol::{AccountId, Digest, Signed, StandbyPolicy, encode};
+use vireo_protocol::{Digest, Signed, StandbyPolicy, encode};
 
 use crate::Result;
 use crate::context::Context;
@@ -14,7 +14,6 @@ use crate::payload::notice::HomeTime;
 use crate::platform::time::sleep;
 use crate::profile::device_lists::load_own_device_list;
 use crate::profile::properties::Property;
-use crate::profile::settings::StoredSettings;
 use crate::settings_record::SettingsRecord;
 
 /// The last exchange of any process.
@@ -53,13 +52,13 @@ impl Context {
         Ok(())
     }
 
-    /// Returns the merged and updated record, or `None` if the directory does not have it. After a failure, it
-    /// makes no attempt for an increasing delay of at most `max_delay`.
+    /// Returns the result of [`RecordExchange::update_record`], or `None` after a failure. It then makes no attempt
+    /// for an increasing delay of at most `max_delay`.
     pub async fn exchange_record(
         &self,
         max_delay: Duration,
         update: impl Fn(&mut SettingsRecord),
-    ) -> Result<Option<SettingsRecord>> {
+    ) -> Result<Option<(SettingsRecord, bool)>> {
         let (next, delay) = self.load_retry_delay(max_delay).await?;
         if !delay.is_zero() {
             return Ok(None);
@@ -75,8 +74,8 @@ impl Context {
             account,
             key: self.account_key.as_ref().unwrap_or(&self.device_key),
         };
-        let record = match exchange.update_record(update).await {
-            Ok(record) => record,
+        let (record, is_shared) = match exchange.update_record(update).await {
+            Ok(result) => result,
             Err(error) => {
                 tracing::warn!(%error, "the directory has not recorded the blocks and standby preferences yet");
                 return Ok(None);
@@ -85,14 +84,10 @@ impl Context {
         let store = self.profile.write(move |database| {
             let digest = Some(compute_digest(&record, list.version));
             LastExchange { started_at, failure_count: 0, digest }.store(database)?;
-            let mut stored = StoredSettings::load_or_default(database)?;
-            let is_recorded = |sender: &AccountId| record.get_block(*sender) == Some(true);
-            if stored.own_blocks.extract_if(.., is_recorded).count() > 0 {
-                stored.store(database)?;
-            }
-            Ok(Some(record))
+            record.queue_report(database, account, started_at.incarnation, is_shared)?;
+            Ok(Some((record, is_shared)))
         });
-        store.await
+        store.await.inspect(|_| self.outbox_wakeup.notify_one())
     }
 
     /// Returns the state for an exchange that starts now, and the time until one may start.

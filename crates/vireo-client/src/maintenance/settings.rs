@@ -1,16 +1,22 @@
 //! Changes the home's settings, and gives it those that a recovery has lost.
 
 use rusqlite::Connection;
-use vireo_protocol::{AccountRequest, AccountSettings, DeviceId, Route, RouteRank};
+use vireo_protocol::{
+    AccountRequest, AccountSettings, DeviceId, ErrorCode, Route, RouteRank, Verify,
+};
 
 use super::recorded_settings::MAX_RETRY_DELAY;
 use crate::context::Context;
 use crate::context::settings_fetch::read_home_time;
 use crate::discovery::start_account_key_session;
-use crate::payload::notice::HomeTime;
+use crate::pages::PageReader;
+use crate::pages::positions::Item;
+use crate::payload::notice::{HomeTime, Notice};
+use crate::profile::history::load_cursor;
 use crate::profile::properties::Property;
 use crate::profile::settings::{StoredSettings, UsedIncarnation};
 use crate::settings_record::SettingsRecord;
+use crate::settings_record::previous_release::store_block_report;
 use crate::{Error, Result};
 
 impl Context {
@@ -21,11 +27,16 @@ impl Context {
         settings.and(policy).and(self.record_settings().await)
     }
 
-    /// Does what a recovery into `incarnation` would otherwise leave to the next maintenance pass.
+    /// Does what a recovery into `incarnation`, or a report of blocks, would otherwise leave to the next
+    /// maintenance pass.
     pub async fn reconcile_recovered_settings(&self, incarnation: u64) -> Result<()> {
-        if incarnation > 1
-            && self.profile.read(StoredSettings::load_or_default).await?.incarnation < incarnation
-        {
+        let is_due = move |database: &_| {
+            let stored = StoredSettings::load_or_default(database)?;
+            let record = SettingsRecord::load(database)?.unwrap_or_default();
+            Ok(stored.incarnation < incarnation
+                || record.list_blocked_senders() != stored.settings.blocked_senders)
+        };
+        if incarnation > 1 && self.profile.read(is_due).await? {
             let _guard = self.is_maintained.lock().await;
             self.synchronize_settings().await?;
             self.record_settings().await?;
@@ -36,26 +47,36 @@ impl Context {
     /// Copies the home's settings to the profile, and its changed blocks to the profile's record. After a
     /// recovery, it first repeats the changes that the home lacks.
     async fn synchronize_settings(&self) -> Result<()> {
-        let mut stored = self.profile.read(StoredSettings::load_or_default).await?;
-        let mut fetched = stored.fetch_current(&self.session).await?;
+        let (session, device) = (&self.session, self.device_key.to_id());
+        let stored = self.profile.read(StoredSettings::load_or_default).await?;
+        let (mut changes, mut fetched) =
+            tokio::try_join!(session.get_block_changes(), stored.fetch_current(session))?;
+        let local = self.profile.read(SettingsRecord::load).await?.unwrap_or_default();
+        let mut listed = local.clone();
+        listed.add_listed_changes(&changes, fetched.incarnation);
+        let is_recovered = fetched.incarnation > stored.incarnation.max(1);
+        let is_different = local.list_blocked_senders() != fetched.settings.blocked_senders;
+        if is_recovered && is_different {
+            self.fetch_block_reports().await?;
+        }
         let mut record = None;
-        if self.is_record_needed(&stored, &fetched).await? {
-            record = self.exchange_record(MAX_RETRY_DELAY, |_| ()).await?;
+        if is_recovered || is_different || listed != local || self.has_unrecorded_settings().await?
+        {
+            record = self.exchange_record(MAX_RETRY_DELAY, |_| ()).await?.map(|(record, _)| record);
         }
-        let timestamp = read_home_time(&self.session).await?.timestamp;
+        let timestamp = read_home_time(session).await?.timestamp;
         if record.is_some() {
-            // The exchange has changed `own_blocks`, and the home must be read after the record.
-            stored = self.profile.read(StoredSettings::load_or_default).await?;
-            fetched = fetched.fetch_current(&self.session).await?;
+            // The home must be read after the record.
+            (changes, fetched) =
+                tokio::try_join!(session.get_block_changes(), fetched.fetch_current(session))?;
         }
-        let (device, time) =
-            (self.device_key.to_id(), HomeTime { incarnation: fetched.incarnation, timestamp });
+        let time = HomeTime { incarnation: fetched.incarnation, timestamp };
         let used = self.profile.read(UsedIncarnation::load).await?;
         let mut merged = stored.merge_into(fetched.clone(), device, used);
         if let Some(record) = &mut record {
-            record.add_undated_blocks(&stored.own_blocks, stored.incarnation);
+            record.add_listed_changes(&changes, time.incarnation);
             record.observe_blocks(&fetched.settings.blocked_senders, time);
-            merged.set_blocked_senders(record.list_blocked_senders());
+            merged.settings.blocked_senders = record.list_blocked_senders();
             // The home has these once the requests below have succeeded.
             record.observe_blocks(&merged.settings.blocked_senders, time);
         }
@@ -69,19 +90,19 @@ impl Context {
             }
         }
         let is_closed = merged.settings.closed;
-        if merged != stored || record.is_some() {
+        if merged != stored || listed != local || record.is_some() {
             let store = self.profile.write(move |database| {
                 SettingsRecord::update_stored(database, |local| match record {
                     Some(record) => local.merge(record),
-                    // Without the directory, only a difference between two reads of one home is surely a change.
-                    None if stored.incarnation == time.incarnation => {
+                    // Without the directory, only these and a difference between two reads of one home are surely changes.
+                    None => {
+                        local.add_listed_changes(&changes, time.incarnation);
                         let blocked = &fetched.settings.blocked_senders;
-                        for &sender in stored.settings.blocked_senders.symmetric_difference(blocked)
-                        {
+                        let senders = stored.settings.blocked_senders.symmetric_difference(blocked);
+                        for &sender in senders.filter(|_| stored.incarnation == time.incarnation) {
                             local.confirm_block(sender, blocked.contains(&sender), time);
                         }
                     }
-                    None => {}
                 })?;
                 merged.replace_if_unchanged(database, &stored)
             });
@@ -93,17 +114,25 @@ impl Context {
         Ok(())
     }
 
-    /// Returns whether the directory's record may differ from the home's `fetched` settings.
-    async fn is_record_needed(
-        &self,
-        stored: &StoredSettings,
-        fetched: &StoredSettings,
-    ) -> Result<bool> {
-        let record = self.profile.read(SettingsRecord::load).await?.unwrap_or_default();
-        Ok(fetched.incarnation > stored.incarnation.max(1)
-            || !stored.own_blocks.is_empty()
-            || record.list_blocked_senders() != fetched.settings.blocked_senders
-            || self.has_unrecorded_settings().await?)
+    /// Merges the unread reports of the other devices, which may lift a block that this one would repeat.
+    async fn fetch_block_reports(&self) -> Result<()> {
+        let (own, now) = (self.to_recipient(), read_home_time(&self.session).await?);
+        let (mut pages, mut cursor) =
+            (PageReader::new(self), self.profile.read(load_cursor).await?);
+        while let Some(items) = pages.read_page(&mut cursor).await? {
+            for (_, envelope, notice) in items.iter().filter_map(Item::decode_notice) {
+                if let Notice::Blocks { observations } = notice
+                    && envelope.message.flow.sender == own.account
+                    && envelope.message.flow.device != own.device
+                    && envelope.verify(own.federation).is_ok()
+                {
+                    let store =
+                        move |database: &_| store_block_report(database, &observations, now);
+                    self.profile.write(store).await?;
+                }
+            }
+        }
+        Ok(())
     }
 
     /// Makes one attempt, in case the directory has lost the closure. Each login repeats it.
@@ -124,10 +153,16 @@ impl Context {
         // A maintenance pass that repeats an earlier setting must not overtake this one.
         let _guard = self.is_maintained.lock().await;
         let mut time = read_home_time(&self.session).await?;
-        self.send_change(request).await?;
+        self.send_change(request.clone()).await?;
         // The request may have waited for an outage to end.
         time.timestamp =
             self.session.state().borrow().get_min_relay_time().unwrap_or(time.timestamp);
+        if let AccountRequest::SetBlocked { sender, blocked } = request {
+            let mut changes = self.session.get_block_changes().await?.into_iter();
+            let listed =
+                changes.find(|change| (change.sender, change.blocked) == (sender, blocked));
+            time.timestamp = listed.map_or(time.timestamp, |change| change.changed_at);
+        }
         let store = self.profile.write(move |database| {
             let mut stored = StoredSettings::load_or_default(database)?;
             change(database, &mut stored, time)?;
@@ -138,7 +173,17 @@ impl Context {
 
     async fn send_change(&self, request: AccountRequest) -> Result<()> {
         if request != AccountRequest::CloseAccount {
-            return self.session.update_account(request).await;
+            return match (self.session.update_account(request.clone()).await, request) {
+                // A home of protocol version 3 lacks that request.
+                (Err(error), AccountRequest::RepeatBlocked { sender, blocked })
+                    if error.is_refusal(ErrorCode::InvalidRequest) =>
+                {
+                    self.session
+                        .update_account(AccountRequest::SetBlocked { sender, blocked })
+                        .await
+                }
+                (result, _) => result,
+            };
         }
         let home = self.session.state().borrow().home;
         start_account_key_session(
@@ -161,7 +206,7 @@ fn list_changes(
     let mut requests = Vec::new();
     for &sender in expected.blocked_senders.symmetric_difference(&actual.blocked_senders) {
         let blocked = expected.blocked_senders.contains(&sender);
-        requests.push(AccountRequest::SetBlocked { sender, blocked });
+        requests.push(AccountRequest::RepeatBlocked { sender, blocked });
     }
     let subscription = expected.push_subscriptions.get(&device);
     if subscription != actual.push_subscriptions.get(&device) {

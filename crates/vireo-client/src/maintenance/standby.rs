@@ -8,7 +8,7 @@ use super::recorded_settings::MAX_CALL_RETRY_DELAY;
 use crate::context::Context;
 use crate::platform::time::timeout;
 use crate::profile::Profile;
-use crate::profile::properties::Property;
+use crate::profile::properties::{Identity, Property};
 use crate::session::{DeviceSession, Federation};
 use crate::settings_record::SettingsRecord;
 use crate::{Error, Result};
@@ -21,11 +21,13 @@ impl Context {
             return Ok(());
         }
         let fetched = self.fetch_standby_policy().await?;
-        let (preferences, is_reverted) = self.choose_standby_preferences().await?;
+        let preferences = self.choose_standby_preferences().await?;
         let result = match fetched {
             Some(policy) if policy.applies_to(&route) => {
                 // The pass after a move or recovery signs these preferences anyway.
-                if is_reverted && let Ok(_guard) = self.route_change.try_write() {
+                if preferences != policy.to_preferences()
+                    && let Ok(_guard) = self.route_change.try_write()
+                {
                     let change = self.change_standby_preferences(route, &preferences);
                     timeout(RENEWAL_TIMEOUT, change).await.unwrap_or(Ok(()))
                 } else {
@@ -60,18 +62,18 @@ impl Context {
         self.renew_route(route).await
     }
 
-    /// Returns the last choice, and whether a recovery has replaced it in the newest policy.
-    pub async fn choose_standby_preferences(&self) -> Result<(StandbyPreferences, bool)> {
+    /// Returns the last choice, which a recovery may have replaced in the home's policy.
+    pub async fn choose_standby_preferences(&self) -> Result<StandbyPreferences> {
         let seen = self.profile.read(StandbyPolicy::load).await?;
-        let record = self.profile.read(SettingsRecord::load).await?.unwrap_or_default();
+        let (mut record, mut is_current) =
+            (self.profile.read(SettingsRecord::load).await?.unwrap_or_default(), false);
         // That policy can also be a later choice, which only the directory's record shows.
-        if let Some(seen) = &seen
-            && record.is_reverted_by(seen)
-            && let Some(record) = self.exchange_record(MAX_CALL_RETRY_DELAY, |_| ()).await?
+        if seen.as_ref().is_some_and(|seen| record.is_reverted_by(seen))
+            && let Some(result) = self.exchange_record(MAX_CALL_RETRY_DELAY, |_| ()).await?
         {
-            return Ok((record.choose_preferences(Some(seen), true), record.is_reverted_by(seen)));
+            (record, is_current) = result;
         }
-        Ok((record.choose_preferences(seen.as_ref(), false), false))
+        Ok(record.choose_preferences(seen.as_ref(), is_current))
     }
 
     async fn store_standby_policy(
@@ -123,7 +125,12 @@ async fn store_seen_policy(
         if is_choice {
             SettingsRecord::update_stored(database, |record| record.set_policy(policy.clone()))?;
         }
-        if StandbyPolicy::load(database)?.is_some_and(|stored| stored.version > policy.version)
+        let has_account_key =
+            Identity::load(database)?.is_some_and(|own| own.account_seed.is_some());
+        let is_kept = |stored: StandbyPolicy| {
+            stored.version > policy.version || has_account_key && is_reverted(&stored, &policy)
+        };
+        if StandbyPolicy::load(database)?.is_some_and(is_kept)
             || Signed::load(database)?.as_ref() == Some(&policy)
         {
             return Ok(());
@@ -132,6 +139,14 @@ async fn store_seen_policy(
         policy.store(database)
     });
     store.await
+}
+
+/// Returns whether the device that signed `next` for a recovery had older preferences than `stored`. Each choice
+/// takes a route version, so none lies between the two. This needs no record, which ae6e30d does not have.
+fn is_reverted(stored: &StandbyPolicy, next: &StandbyPolicy) -> bool {
+    next.version.checked_sub(1) == Some(stored.version)
+        && next.incarnation > stored.incarnation
+        && next.to_preferences() != stored.to_preferences()
 }
 
 /// The home may vanish, and a maintenance pass must end before the next can start.

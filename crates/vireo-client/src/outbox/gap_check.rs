@@ -1,7 +1,7 @@
 //! Reports that an account's only device has forgotten envelopes, because its profile was restored.
 //!
-//! With other devices, it would find its own copies in the timeline. Without them, every saved key of
-//! the account is its own, so the home's highest key exceeds the profile's only after a restore.
+//! Every saved key of the account is its own, so the home's highest key exceeds the profile's only after a
+//! restore. With other devices, the flow of its copies reveals a restore, and its timeline the gap.
 
 use std::sync::Arc;
 
@@ -10,13 +10,13 @@ use rusqlite::Connection;
 use serde::{Deserialize, Serialize};
 use vireo_protocol::MessageKey;
 
-use super::sealing::KeyState;
+use super::key_state::KeyState;
+use super::restore_check::check_copy_flow;
 use crate::context::Context;
 use crate::payload::notice::Notice;
 use crate::peer::Recipient;
-use crate::profile::groups::DetectedRestore;
 use crate::profile::outbox::queue_notice;
-use crate::profile::properties::Property;
+use crate::profile::properties::{Property, record_restore};
 use crate::{Error, Result};
 
 /// The home's highest key at the last report.
@@ -28,9 +28,16 @@ impl Property for ReportedKey {
 }
 
 /// Must end before the process seals a row, whose key would hide the gap.
-pub(super) async fn check_for_gap(context: &Context, keys: &Arc<Mutex<KeyState>>) {
+pub(super) async fn check_for_gap(
+    context: &Context,
+    keys: &Arc<Mutex<KeyState>>,
+    is_only_device: bool,
+) {
     let own = context.to_recipient();
     let attempt = || async {
+        if !is_only_device {
+            return check_copy_flow(context).await;
+        }
         let key = context.check_highest_key().await?;
         if context.profile.read(move |database| is_unknown_key(database, key)).await? {
             let keys = keys.clone();
@@ -61,7 +68,7 @@ fn report_gap(
         return Ok(());
     }
     ReportedKey(key).store(database)?;
-    DetectedRestore.store(database)?;
+    record_restore(database)?;
     keys.lock().restore_checks.mark_restored_messages(database, &[])?;
     queue_notice(database, own.account, Notice::CopiesOmitted { devices: vec![own.device], key })
 }

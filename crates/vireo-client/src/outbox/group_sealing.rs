@@ -9,7 +9,8 @@ use vireo_protocol::{AccountId, ApiError, Cursor, Device, ErrorCode, FlowId, Mes
 
 use super::budget::compute_cost;
 use super::causal_order::find_preceding_key;
-use super::sealing::{Batch, KeyState};
+use super::key_state::KeyState;
+use super::sealing::Batch;
 use super::transaction::Output;
 use crate::copies::copy_to_other_devices;
 use crate::crypto::chains::OutboundChain;
@@ -24,12 +25,13 @@ use crate::payload::notice::Notice;
 use crate::peer::Recipient;
 use crate::profile::attributes::load_attributes;
 use crate::profile::deliveries::{GroupMessage, load_audience_version, store_audience_version};
-use crate::profile::groups::{DetectedRestore, GroupSummary, Member, list_audience};
+use crate::profile::groups::{GroupSummary, Member, list_audience};
 use crate::profile::history::load_cursor;
 use crate::profile::outbox::{self as table, ALL_ADDRESSEES, GroupJob, Job, QueuedRow};
 use crate::profile::parent_rows::insert_parent_row;
-use crate::profile::properties::Property;
+use crate::profile::properties::{DetectedRestore, Property};
 use crate::profile::sent::raise_status;
+use crate::profile::settings::StoredSettings;
 use crate::profile::sql::{Encoded, Statements};
 use crate::repair::recipients::record_recipient;
 use crate::{Error, GroupId, Result, SentStatus};
@@ -150,6 +152,9 @@ impl Batch<'_> {
         if self.keys.is_checking_for_gap {
             return Ok(());
         }
+        for group in std::mem::take(&mut groups) {
+            groups.extend(self.check_audience(group, output)?.then_some(group));
+        }
         while !self.groups.deliveries.is_empty() || !groups.is_empty() {
             if free_bytes == 0 {
                 output.is_budget_exhausted = true;
@@ -175,6 +180,27 @@ impl Batch<'_> {
     fn has_read_timeline(&self) -> Result<bool> {
         let TimelineEnd::Known(end) = self.keys.timeline_end else { return Ok(false) };
         Ok(load_cursor(self.database)? >= end.max(self.anchor.cursor))
+    }
+
+    /// Returns whether this device has had the chance to learn of each removal and revocation in `group`.
+    fn check_audience(&mut self, group: GroupId, output: &mut Output) -> Result<bool> {
+        let (database, changed_row_count) = (self.database, self.database.total_changes());
+        let mut is_checked = self.to_groups().request_confirmation(group)?;
+        output.has_sealable_rows |= database.total_changes() > changed_row_count;
+        // The home refuses the notice with the new device list of a blocked member.
+        for account in StoredSettings::load_or_default(database)?.settings.blocked_senders {
+            if Member::load(database, group, account)?
+                .is_none_or(|member| member.joined_version.is_none())
+            {
+                continue;
+            } else if self.keys.fetching.contains(&account) {
+                is_checked &= self.keys.unreachable.contains(&account);
+            } else if let Err(Some(_)) = self.refresh_devices(account)? {
+                output.fetches.push(self.create_fetch(account, &[], true)?);
+                is_checked = false;
+            }
+        }
+        Ok(is_checked)
     }
 
     /// Fixes the audience of the oldest message to `groups`, and queues its deliveries. Returns its cost.
@@ -382,6 +408,11 @@ impl Batch<'_> {
                 output.has_sealable_rows |= !self.defer_shared_delivery(account, &next);
             }
         }
+        if self.may_have_forgotten(message.outbox_id)? {
+            let sql =
+                "UPDATE sent SET addressee_key = coalesce(addressee_key, key) WHERE parent_id = ?";
+            database.execute_cached(sql, [message.sent_id])?;
+        }
         Ok(keys.len() * compute_cost(&content))
     }
 
@@ -461,10 +492,10 @@ pub(super) fn derive_message_status(
 
 /// After a restore, ends every chain and marks the queued messages that may have been sent before.
 pub(super) fn restrict_restored_messages(database: &Connection, keys: &mut KeyState) -> Result<()> {
-    if DetectedRestore::load(database)?.is_some() {
+    if DetectedRestore::load(database)?.is_some_and(|restore| !restore.has_ended_chains) {
         database.execute_cached("DELETE FROM outbound_chains", [])?;
         keys.restore_checks.mark_restored_messages(database, ADDRESS_PREFIX)?;
-        DetectedRestore::delete(database)?;
+        DetectedRestore { has_ended_chains: true }.store(database)?;
     }
     Ok(())
 }

@@ -3,13 +3,13 @@
 use std::collections::{BTreeSet, HashMap};
 
 use vireo_protocol::{
-    AccountId, Device, DeviceList, FlowId, Message, MessageKey, MessageStatus, SubmitMany,
-    Timestamp,
+    AccountId, AccountSettings, Device, DeviceList, FlowId, Message, MessageKey, MessageStatus,
+    SubmitMany, Timestamp,
 };
 
 use super::budget::Budget;
 use super::group_sealing::TimelineEnd;
-use super::sealing::KeyState;
+use super::key_state::KeyState;
 use super::transaction::{Input, Sealed, run_transaction};
 use crate::crypto::opener::{OpenError, Opener};
 use crate::crypto::prekeys::create_prekey_upload;
@@ -23,6 +23,7 @@ use crate::profile::device_lists::{load_device_list, store_device_list};
 use crate::profile::groups::{GroupSummary, list_audience};
 use crate::profile::outbox::insert_draft;
 use crate::profile::properties::{Identity, Property};
+use crate::profile::settings::StoredSettings;
 use crate::profile::sql::Statements;
 use crate::reader::EntryReader;
 use crate::test_device::{FEDERATION, TestDevice};
@@ -83,6 +84,39 @@ fn revoked_device_cannot_decrypt_the_envelopes_of_others() {
                 && !messages.iter().any(|message| network.can_decrypt(MALLORY, message))
         );
     }
+}
+
+#[test]
+fn revocation_whose_notice_is_refused_by_a_block_ends_the_chain() {
+    let mut network = Network::new(&[BOB, CAROL, MALLORY]);
+    network.send_text(BOB, "brings the chain");
+    let blocked_senders = [network.get_account(MALLORY)].into();
+    let settings = StoredSettings::from(AccountSettings { blocked_senders, ..Default::default() });
+    settings.store(&network.devices[BOB].database).unwrap();
+    let stolen = &network.devices[MALLORY];
+    let successor = TestDevice::generate().identity.to_device();
+    stolen.set_devices(2, vec![Device { revoked: true, ..stolen.identity.to_device() }, successor]);
+    network.keys[BOB] = KeyState::default();
+    let messages = network.seal_text(BOB, "text");
+    assert!(!network.can_decrypt(MALLORY, &network.find_message(&messages, CAROL)));
+}
+
+#[test]
+fn member_answers_a_chain_that_its_revoked_device_may_have() {
+    let mut network = Network::new(&[BOB, CAROL]);
+    network.send_text(BOB, "brings the chain");
+    let load_chain_id = |network: &Network| {
+        let sql = "SELECT chain_id FROM outbound_chains";
+        network.devices[BOB].database.query_rows::<([u8; 8],)>(sql, []).unwrap()
+    };
+    let (chain_id, carol) = (load_chain_id(&network), &network.devices[CAROL]);
+    // Without the account key, this device does not announce the list.
+    let stolen = Device { revoked: true, ..TestDevice::generate().identity.to_device() };
+    carol.set_devices(2, vec![carol.identity.to_device(), stolen]);
+    network.send_text(BOB, "uses the exposed chain");
+    network.send_text(BOB, "starts another");
+    assert_ne!(load_chain_id(&network), chain_id);
+    assert_eq!(network.list_texts(CAROL).len(), 3);
 }
 
 #[test]

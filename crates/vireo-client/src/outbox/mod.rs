@@ -5,6 +5,7 @@
 
 mod budget;
 mod causal_order;
+mod device_selection;
 mod expiry_check;
 mod future_keys;
 mod gap_check;
@@ -12,6 +13,7 @@ mod group_sealing;
 #[cfg(test)]
 mod group_tests;
 mod incarnation;
+mod key_state;
 pub(crate) mod listing;
 mod restore_check;
 pub(crate) mod results;
@@ -35,8 +37,8 @@ use self::budget::{Budget, compute_copy_cost, compute_cost};
 use self::expiry_check::search_archives;
 use self::gap_check::check_for_gap;
 use self::group_sealing::TimelineEnd;
+use self::key_state::KeyState;
 use self::restore_check::CheckResult;
-use self::sealing::KeyState;
 use self::transaction::{Input, Output, Sealed, run_transaction};
 use crate::context::Context;
 use crate::draft::Saved;
@@ -254,9 +256,8 @@ impl Outbox {
         let login = self.context.session.state().borrow().login.clone();
         if let Some(login) = &login
             && !std::mem::replace(&mut self.has_logged_in, true)
-            && login.devices.iter_active().count() == 1
         {
-            self.start_gap_check();
+            self.start_gap_check(login.devices.iter_active().count() == 1);
         }
         let route = login.and_then(|login| self.verify_login_route(login.route));
         let incarnation = route.map(|route| route.incarnation);
@@ -307,13 +308,13 @@ impl Outbox {
         Ok(())
     }
 
-    fn start_gap_check(&mut self) {
+    fn start_gap_check(&mut self, is_only_device: bool) {
         let (context, completions) = (self.context.clone(), self.completions.clone());
         self.running_check_count += 1;
         self.keys.lock().is_checking_for_gap = true;
         let keys = self.keys.clone();
         self.fetches.spawn(async move {
-            check_for_gap(&context, &keys).await;
+            check_for_gap(&context, &keys, is_only_device).await;
             let _ = completions.send(Completion::GapCheck);
         });
     }

@@ -19,7 +19,7 @@ use crate::profile::addressees::Addressees;
 use crate::profile::device_lists::load_device_list;
 use crate::profile::history::load_cursor;
 use crate::profile::outbox::{ALL_ADDRESSEES, QueuedRow, RowId, load_queued_row};
-use crate::profile::properties::Property;
+use crate::profile::properties::{Property, record_restore};
 use crate::profile::sql::Statements;
 use crate::{Error, Result};
 
@@ -160,6 +160,20 @@ impl RestoreCheck {
             Envelope::sign_batch(&[message], context.federation.id(), &context.device_key);
         context.session.has_flow_reached(envelopes.remove(0), incarnation).await
     }
+}
+
+/// Records a restore if the home has a copy of a sent message that the profile has forgotten.
+pub(super) async fn check_copy_flow(context: &Context) -> Result<()> {
+    let recipient = context.account;
+    let load_key = move |database: &_| load_flow_key(database, recipient);
+    let flow_key = context.profile.read(load_key).await?;
+    // Another process may have advanced the flow during the check.
+    if (RestoreCheck { recipient, flow_key }).run(context).await.1
+        && context.profile.read(load_key).await? == flow_key
+    {
+        context.profile.write(record_restore).await?;
+    }
+    Ok(())
 }
 
 /// Moves later keys ahead of the clock, exponentially, after the home has refused `key` as out of order.

@@ -1,38 +1,34 @@
-//! Selects the queued rows to seal, and the devices and sessions for each.
+//! Selects the queued rows of a batch, and seals them.
 
-use std::collections::{HashMap, HashSet};
+use std::collections::HashMap;
 use std::time::Duration;
 
 use rand::seq::SliceRandom;
 use rusqlite::Connection;
-use vireo_protocol::{AccountId, Device, DeviceId, KeyQuery, MessageKey};
+use vireo_protocol::{AccountId, Device, DeviceId, MessageKey};
 
 use super::budget::{Budget, MAX_BATCH_BYTES, compute_cost};
 use super::causal_order::find_preceding_key;
-use super::expiry_check::ExpiryCheck;
-use super::group_sealing::{GroupBatch, TimelineEnd};
-use super::restore_check::RestoreChecks;
+use super::device_selection::{ActiveDevices, select_devices};
+use super::group_sealing::GroupBatch;
+use super::key_state::KeyState;
 use super::transaction::Output;
 use crate::addresses::{create_sender_notice, record_address_recipient, seal_address_notice};
 use crate::conversations::deletion;
 use crate::conversations::expiry::start_lifetime;
 use crate::copies::{list_other_devices, load_copied_attributes, queue_early_copies};
 use crate::crypto::sealer::{Label, Sealer, Sender};
-use crate::key_fetch::{FetchedKeys, KeyFetch};
+use crate::key_fetch::KeyFetch;
 use crate::message_id::HeaderId;
 use crate::payload::attributes::Attributes;
 use crate::payload::notice::Notice;
 use crate::payload::{Extension, Purpose};
 use crate::peer::Peer;
-use crate::platform::time::Instant;
-use crate::profile::addressees::{Addressees, record_addressees};
 use crate::profile::deliveries::{GroupMessage, convert_to_wire_id};
-use crate::profile::device_lists::{
-    has_recent_refresh_failure, load_active_devices, record_refresh_failure, store_device_list,
-};
+use crate::profile::device_lists::{load_active_devices, store_device_list};
 use crate::profile::history::load_cursor;
-use crate::profile::outbox::{self as table, GroupJob, Job, QueuedRow, SharedAliasIds};
-use crate::profile::properties::Property;
+use crate::profile::outbox::{self as table, Job, QueuedRow, SharedAliasIds};
+use crate::profile::properties::{DetectedRestore, Property};
 use crate::profile::sent::{Anchor, SentRecord, store_own_record};
 use crate::profile::sql::Statements;
 use crate::profile::unsaved_erasure::DeletedRows;
@@ -41,52 +37,6 @@ use crate::repair::recipients::record_recipient;
 use crate::repair::resends::store_resend_key;
 use crate::repair::responder::queue_failure_report;
 use crate::{GroupId, RepairFailure, Result, SentStatus};
-
-/// What this process knows about its recipients' keys.
-#[derive(Default)]
-pub(super) struct KeyState {
-    pub restore_checks: RestoreChecks,
-    pub expiry_check: ExpiryCheck,
-    /// While it is set, keys are fetched and no row is sealed.
-    pub is_checking_for_gap: bool,
-    /// The home may refuse the sealed rows up to this key, which then need new keys. `None` makes it the
-    /// last sealed key: at the start, when the profile may be a backup, and after a refusal.
-    pub doubtful_through: Option<MessageKey>,
-    pub fetching: HashSet<AccountId>,
-    /// Those of `fetching` whose first attempt has failed.
-    pub unreachable: HashSet<AccountId>,
-    pub timeline_end: TimelineEnd,
-    /// Fetched and not yet used.
-    pub fetched: HashMap<AccountId, FetchedKeys>,
-    /// Used by a transaction that has not committed yet.
-    uncommitted: HashMap<AccountId, FetchedKeys>,
-    /// Holds the device lists refreshed within `DEVICE_LIST_LIFETIME`.
-    refreshed_at: HashMap<AccountId, Instant>,
-}
-
-impl KeyState {
-    /// Lists the recipients for which a row that is sealed now could overtake a refused message.
-    fn list_waiting_recipients(&mut self, database: &Connection) -> Result<HashSet<AccountId>> {
-        let last_key = match self.doubtful_through {
-            Some(key) => key,
-            None => {
-                let sql = "SELECT key FROM outbox_sealed ORDER BY key DESC LIMIT 1";
-                *self.doubtful_through.insert(database.query_value(sql, [])?.unwrap_or_default())
-            }
-        };
-        let sql = "SELECT DISTINCT recipient FROM outbox_sealed CROSS JOIN sent USING (key) WHERE key <= ?";
-        let rows = database.query_rows(sql, [last_key.0])?;
-        Ok(rows.into_iter().map(|(account,)| AccountId(account)).collect())
-    }
-
-    /// After a rollback, the next transaction must store the fetched lists again.
-    pub fn finish_transaction(&mut self, is_committed: bool) {
-        for (account, fetched) in self.uncommitted.drain().filter(|_| !is_committed) {
-            self.refreshed_at.remove(&account);
-            self.fetched.insert(account, fetched);
-        }
-    }
-}
 
 /// Seals one batch, in equal shares of bytes, starting with the recipients that have least in flight.
 ///
@@ -148,6 +98,7 @@ pub(super) fn seal_queued_rows(
         deleted_rows,
         has_erased: false,
         needs_alias_ids: SharedAliasIds::load(database)?.is_none(),
+        is_restored: DetectedRestore::exists(database)?,
         resolved: HashMap::new(),
         groups: GroupBatch::new(waiting),
         copies: BatchCopies {
@@ -213,22 +164,11 @@ pub(super) struct Batch<'a> {
     /// Whether one of `deleted_rows` has left the queue.
     has_erased: bool,
     needs_alias_ids: bool,
+    is_restored: bool,
     /// Each account is resolved at most once, because that consumes the fetched keys.
-    resolved: HashMap<AccountId, ActiveDevices>,
+    pub resolved: HashMap<AccountId, ActiveDevices>,
     pub copies: BatchCopies,
     pub groups: GroupBatch,
-}
-
-/// A recipient's active devices.
-#[derive(Clone)]
-struct ActiveDevices {
-    devices: Vec<Device>,
-    /// Whether the fetch has found the account unregistered or closed.
-    is_absent: bool,
-    /// Those without a session or a prekey. They read with inherited keys, or ask for a resend.
-    unreachable: Vec<Device>,
-    /// Those that had no session before this transaction.
-    claimed: Vec<Device>,
 }
 
 impl Batch<'_> {
@@ -383,58 +323,6 @@ impl Batch<'_> {
         Ok(())
     }
 
-    /// Selects a session with each device that `row` is encrypted for, and returns those devices. The inner error
-    /// is the fetch that must precede the row.
-    pub fn select_sessions(
-        &mut self,
-        account: AccountId,
-        row: &QueuedRow,
-    ) -> Result<Result<Vec<Device>, KeyFetch>> {
-        let active = match self.resolve_devices(account, row)? {
-            Ok(active) => active,
-            Err(fetch) => return Ok(Err(fetch)),
-        };
-        let mut devices = select_devices(&active.devices, row);
-        devices.retain(|device| !active.unreachable.contains(device));
-        if let Some(key) = row.addressee_key {
-            let addressees = Addressees::load(self.database, account)?.list_devices(key, &[]);
-            devices.retain(|device| addressees.contains(&device.id));
-        }
-        let mut missing = self.sealer.select_sessions(account, &devices)?;
-        if missing.is_empty() {
-            return Ok(Ok(devices));
-        }
-        let is_optional = self.filter_by_fallback_key(account, &missing)? == missing;
-        // An unused session is not stored, so two partial claims would alternate forever.
-        missing.retain(|device| !active.claimed.contains(device));
-        missing.extend(select_devices(&active.claimed, row));
-        self.create_fetch(account, &missing, is_optional).map(Err)
-    }
-
-    /// Returns whether `devices` are all the active ones of the resolved `account`.
-    pub fn has_all_devices(&self, account: AccountId, devices: &[Device]) -> bool {
-        self.resolved
-            .get(&account)
-            .is_some_and(|active| !active.is_absent && active.devices == devices)
-    }
-
-    /// Returns the devices that a notice about a group is encrypted for. It needs no session, and only an
-    /// invitation waits for the refresh of a stored list, because members announce each change.
-    fn select_notice_devices(
-        &mut self,
-        account: AccountId,
-        job: &GroupJob,
-    ) -> Result<Result<Vec<Device>, KeyFetch>> {
-        let is_invitation = matches!(job, GroupJob::Records { is_invitation: true, .. });
-        if !is_invitation && let Some(devices) = load_active_devices(self.database, account)? {
-            return Ok(Ok(devices));
-        }
-        Ok(match self.refresh_devices(account)? {
-            Ok(active) => Ok(active.devices),
-            Err(stored) => Err(self.create_fetch(account, &[], stored.is_some())?),
-        })
-    }
-
     /// Counts the consecutive rows above `after` that are for all devices and fit `allowance`.
     fn count_following_messages(
         &self,
@@ -466,6 +354,8 @@ impl Batch<'_> {
         let QueuedRow { id: row_id, message_id, addressee_key, is_restored, .. } = row;
         let Sender { account, incarnation, .. } = *self.sender;
         let message = self.groups.labelled_message.take();
+        let is_restored = is_restored
+            || self.may_have_forgotten(message.map_or(row_id, |message| message.outbox_id))?;
         let get_wire_id = |id| message.map_or(id, |message: GroupMessage| message.id);
         let label = match &row.job {
             None => Label {
@@ -556,6 +446,12 @@ impl Batch<'_> {
         Ok(())
     }
 
+    /// Returns whether the row `id` has an idempotency key that the profile may have used before its restore.
+    pub fn may_have_forgotten(&self, id: table::RowId) -> Result<bool> {
+        let sql = "SELECT 1 FROM outbox WHERE id = ? AND idempotency_key IS NOT NULL";
+        Ok(self.is_restored && self.database.prepare_cached(sql)?.exists([id])?)
+    }
+
     /// Returns the attributes of the message `id` that `row` sends, and whether the application has deleted it.
     pub fn start_message(&mut self, id: HeaderId, row: &QueuedRow) -> Result<(Attributes, bool)> {
         let Sender { account, now, .. } = *self.sender;
@@ -597,123 +493,6 @@ impl Batch<'_> {
         }
         Ok(())
     }
-
-    /// The inner error is the refresh of the list of `account`, which `row` must wait for.
-    fn resolve_devices(
-        &mut self,
-        account: AccountId,
-        row: &QueuedRow,
-    ) -> Result<Result<ActiveDevices, KeyFetch>> {
-        Ok(match self.refresh_devices(account)? {
-            Ok(active) => Ok(active),
-            Err(stored) => Err(self.create_refresh(account, stored, row)?),
-        })
-    }
-
-    /// Applies the fetched keys of `account`. If its list needs a refresh, the inner error holds the
-    /// stored devices.
-    fn refresh_devices(
-        &mut self,
-        account: AccountId,
-    ) -> Result<Result<ActiveDevices, Option<Vec<Device>>>> {
-        let (database, now) = (self.database, self.sender.now);
-        if let Some(active) = self.resolved.get(&account) {
-            return Ok(Ok(active.clone()));
-        }
-        let fetched = self.keys.fetched.remove(&account);
-        self.keys.uncommitted.extend(fetched.clone().map(|fetched| (account, fetched)));
-        match &fetched {
-            Some(FetchedKeys { devices: Some(list), .. }) => {
-                store_device_list(database, list)?;
-                self.keys.refreshed_at.insert(account, Instant::now());
-            }
-            Some(FetchedKeys { is_absent: false, .. }) => {
-                record_refresh_failure(database, account, now)?
-            }
-            _ => {}
-        }
-        let fetched = fetched.unwrap_or_default();
-
-        let has_failed = has_recent_refresh_failure(database, account, now)?;
-        let devices = match load_active_devices(database, account)? {
-            // The home reports the message as expired. If the account registers first, its device
-            // asks for a resend.
-            _ if fetched.is_absent => Vec::new(),
-            Some(devices) if has_failed || self.keys.refreshed_at.contains_key(&account) => devices,
-            stored => return Ok(Err(stored)),
-        };
-        record_addressees(database, account, &devices)?;
-        // While the home does not answer, a session starts from the stored fallback key at once.
-        let is_home_silent = has_failed && !self.keys.refreshed_at.contains_key(&account);
-        let claimed = self.sealer.select_sessions(account, &devices)?;
-        for &device in &claimed {
-            if is_home_silent || fetched.claimed_devices.contains(&device.id) {
-                self.sealer.start_session(account, device, &fetched.prekeys)?;
-            }
-        }
-        let mut unreachable = self.sealer.select_sessions(account, &devices)?;
-        unreachable.retain(|device| fetched.claimed_devices.contains(&device.id));
-        let active = ActiveDevices { devices, is_absent: fetched.is_absent, unreachable, claimed };
-        self.resolved.insert(account, active.clone());
-        Ok(Ok(active))
-    }
-
-    /// The refresh of a stored list also claims the prekeys that `row` is expected to need.
-    fn create_refresh(
-        &mut self,
-        account: AccountId,
-        stored: Option<Vec<Device>>,
-        row: &QueuedRow,
-    ) -> Result<KeyFetch> {
-        let devices = select_devices(stored.as_deref().unwrap_or_default(), row);
-        let missing = self.sealer.select_sessions(account, &devices)?;
-        self.create_fetch(
-            account,
-            &self.filter_by_fallback_key(account, &missing)?,
-            stored.is_some(),
-        )
-    }
-
-    fn create_fetch(
-        &self,
-        account: AccountId,
-        claimed: &[Device],
-        is_optional: bool,
-    ) -> Result<KeyFetch> {
-        let claim_devices = claimed.iter().map(|device| device.id).collect();
-        let last_row_id = table::find_last_queued_row(self.database, account)?;
-        let waiting_since = match is_optional {
-            true => None,
-            false => table::record_key_wait(self.database, account, self.sender.now)?,
-        };
-        let query = KeyQuery { account, claim_devices };
-        Ok(KeyFetch { query, is_optional, last_row_id, waiting_since })
-    }
-
-    /// Returns those of `devices` with which a session can start without their home.
-    fn filter_by_fallback_key(
-        &self,
-        account: AccountId,
-        devices: &[Device],
-    ) -> Result<Vec<Device>> {
-        let mut selected = Vec::new();
-        for device in devices {
-            let key = self.sealer.load_fallback_key(Peer { account, device: device.id })?;
-            selected.extend(key.map(|_| *device));
-        }
-        Ok(selected)
-    }
-}
-
-/// Returns those of the recipient's active `devices` that `row` is for.
-fn select_devices(devices: &[Device], row: &QueuedRow) -> Vec<Device> {
-    let is_selected = |listed: &&Device| match &row.job {
-        None => true,
-        Some(Job::Notice(_) | Job::Group(..)) => false,
-        Some(Job::Resend { device, .. }) => listed.id == *device,
-        Some(Job::Copies(copies)) => copies.devices.contains(&listed.id),
-    };
-    devices.iter().filter(is_selected).copied().collect()
 }
 
 /// A recipient's device list is fetched again before the first message after this time.

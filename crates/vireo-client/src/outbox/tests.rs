@@ -6,8 +6,8 @@ use vireo_protocol::{
 };
 
 use super::budget::Budget;
+use super::key_state::KeyState;
 use super::listing;
-use super::sealing::KeyState;
 use super::transaction::{Input, Output, Sealed, run_transaction};
 use crate::context::outcomes::Outcome;
 use crate::copies::queue_early_copies;

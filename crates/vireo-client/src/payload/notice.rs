@@ -54,7 +54,7 @@ pub(crate) enum Notice {
     Unshown { cursors: Vec<Cursor> },
     /// From a device to its own account: `devices` have no copies of its messages up to `key`.
     CopiesOmitted { devices: Vec<DeviceId>, key: MessageKey },
-    /// From a device of ae6e30d to its own account. It is ignored.
+    /// From a device to its own account, after a recovery: whether each sender was blocked at that time.
     Blocks { observations: Vec<(AccountId, HomeTime, bool)> },
     /// From a recovering device to its own account: the home that keeps an archive for `devices`.
     FormerHome { archive: Archive, devices: Vec<DeviceId> },
@@ -104,6 +104,7 @@ impl Notice {
     pub(super) fn count_ids(&self) -> usize {
         match self {
             Self::Offer { originals, .. } => originals.len(),
+            Self::Blocks { observations } => observations.len(),
             Self::OfferAnswer { shown, missing } => shown.len() + missing.len(),
             Self::Replayed { ids, .. } | Self::NotStored { ids, .. } => ids.len(),
             _ => 0,

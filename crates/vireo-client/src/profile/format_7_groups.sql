@@ -50,6 +50,8 @@ CREATE TABLE inbound_chains (
     group_id BLOB NOT NULL,
     pickle TEXT NOT NULL,
     used_at INTEGER NOT NULL,
+    -- Whether a removed device of this account may have the chain.
+    is_exposed INTEGER NOT NULL DEFAULT 0,
     UNIQUE (peer, chain_id)
 );
 
@@ -69,3 +71,14 @@ CREATE VIEW unsaved AS SELECT id, key FROM sent
 WHERE key IN (SELECT key FROM outbox_sealed)
    OR EXISTS (SELECT 1 FROM outbox_queued WHERE message_id = sent.message_id)
    OR EXISTS (SELECT 1 FROM outbox WHERE outbox.parent_id = sent.outbox_id AND finished_at IS NULL);
+
+-- The groups of which a gap in the timeline may have dropped a removal, until a member confirms the records.
+CREATE TABLE unconfirmed_groups (
+    group_id BLOB PRIMARY KEY,
+    -- When a message first waited, and when this device last asked.
+    waiting_since INTEGER,
+    asked_at INTEGER,
+    -- The first member that has confirmed them, and when.
+    confirmed_by BLOB,
+    confirmed_at INTEGER
+) WITHOUT ROWID;

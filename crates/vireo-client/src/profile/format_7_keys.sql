@@ -10,3 +10,6 @@ CREATE INDEX recipients_due ON recipients (next_check_at);
 CREATE INDEX recipients_recent ON recipients (sent_at);
 CREATE INDEX read_ranges_overdue ON read_ranges (unsent_since) WHERE unsent_since IS NOT NULL;
 CREATE INDEX migrated_flows_peer ON migrated_flows (peer);
+
+-- What remains of each row of `received` after a year.
+CREATE TABLE received_digests (digest INTEGER PRIMARY KEY);

@@ -6,7 +6,7 @@ use rusqlite::Connection;
 use serde::{Deserialize, Serialize};
 use vireo_protocol::{AccountId, DeviceId, MessageKey, Timestamp};
 
-use super::properties::Property;
+use super::properties::{Identity, Property};
 use super::sql::{Encoded, Statements};
 use crate::payload::group::{ChainId, GroupLabel, RecordSummary};
 use crate::peer::Peer;
@@ -116,6 +116,9 @@ pub(crate) fn forget_chain_holder(database: &Connection, account: AccountId) -> 
 
 /// Ends this device's chain in each group of `account`, one of whose devices must read no more.
 pub(crate) fn end_chains_of_member(database: &Connection, account: AccountId) -> Result<()> {
+    if Identity::load(database)?.is_some_and(|own| own.account == account) {
+        database.execute_cached("UPDATE inbound_chains SET is_exposed = 1", [])?;
+    }
     let sql = "DELETE FROM outbound_chains
                WHERE group_id IN (SELECT group_id FROM group_members WHERE account = ? AND is_member)";
     database.execute_cached(sql, [account.0]).map(drop)
@@ -128,14 +131,6 @@ pub(crate) fn raise_last_key(database: &Connection, group: GroupId, key: Message
     let sql = "INSERT INTO incoming_flows VALUES (?1, ?2, 1)
                ON CONFLICT DO UPDATE SET last_key = max(last_key, ?2)";
     database.execute_cached(sql, (Encoded(peer), key.0)).map(drop)
-}
-
-/// Set when a profile finds that it is a restored backup, until the outbox has acted on that for groups.
-#[derive(Serialize, Deserialize)]
-pub(crate) struct DetectedRestore;
-
-impl Property for DetectedRestore {
-    const NAME: &'static str = "detected_restore";
 }
 
 /// `read_through` is the time of the last entry read.

@@ -18,6 +18,12 @@ pub(crate) trait Property: Serialize + DeserializeOwned {
         database.query_value("SELECT value FROM properties WHERE name = ?", [Self::NAME])
     }
 
+    fn exists(database: &Connection) -> Result<bool> {
+        Ok(database
+            .prepare_cached("SELECT 1 FROM properties WHERE name = ?")?
+            .exists([Self::NAME])?)
+    }
+
     fn store(&self, database: &Connection) -> Result<()> {
         database
             .execute_cached("REPLACE INTO properties VALUES (?, ?)", (Self::NAME, Encoded(self)))?;
@@ -122,4 +128,19 @@ pub(crate) struct NeverRestored;
 
 impl Property for NeverRestored {
     const NAME: &'static str = "never_restored";
+}
+
+/// Stored for ever once the profile has found that it is a restored backup, which may lack idempotency keys.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct DetectedRestore {
+    /// Whether the outbox has ended the chains of its groups since.
+    pub has_ended_chains: bool,
+}
+
+impl Property for DetectedRestore {
+    const NAME: &'static str = "detected_restore";
+}
+
+pub(crate) fn record_restore(database: &Connection) -> Result<()> {
+    DetectedRestore { has_ended_chains: false }.store(database)
 }

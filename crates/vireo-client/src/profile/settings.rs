@@ -4,7 +4,6 @@ use std::collections::BTreeSet;
 
 use rusqlite::Connection;
 use serde::{Deserialize, Serialize};
-use vireo_protocol::limits::MAX_PAGE_BLOCKED_SENDERS;
 use vireo_protocol::{
     AccountId, AccountInfo, AccountSettings, CommittedRoute, DeviceId, PushSubscription,
 };
@@ -18,8 +17,8 @@ pub(crate) struct StoredSettings {
     /// The incarnation in which they were fetched, or 0.
     pub incarnation: u64,
     pub settings: AccountSettings,
-    /// This device's blocks that the directory has not recorded. It repeats them after a recovery.
-    pub own_blocks: BTreeSet<AccountId>,
+    /// Only profile format 6 has used this.
+    _own_blocks: BTreeSet<AccountId>,
 }
 
 impl Property for StoredSettings {
@@ -46,7 +45,7 @@ impl StoredSettings {
         }
     }
 
-    /// Returns `current`, with the settings of `device` from this copy if a recovery lies in between.
+    /// Returns `current`, with the subscription of `device` from this copy if a recovery lies in between.
     /// The device has already repeated its push subscription in the incarnation `used`.
     pub fn merge_into(
         &self,
@@ -54,9 +53,6 @@ impl StoredSettings {
         device: DeviceId,
         used: Option<UsedIncarnation>,
     ) -> Self {
-        if current.incarnation > self.incarnation {
-            current.settings.blocked_senders.extend(&self.own_blocks);
-        }
         if current.incarnation > self.incarnation.max(used.map_or(0, |used| used.0)) {
             let subscription = self.settings.push_subscriptions.get(&device).cloned();
             // A copy that was never fetched does not show that the device has no subscription.
@@ -65,24 +61,12 @@ impl StoredSettings {
             }
         }
         current.settings.closed |= self.settings.closed;
-        current.own_blocks = &self.own_blocks & &current.settings.blocked_senders;
         current
-    }
-
-    /// Returns the page that a recovery carries, and leaves further blocks for this device to repeat.
-    pub fn prepare_recovery(&mut self) -> AccountSettings {
-        self.own_blocks.extend(self.settings.blocked_senders.iter().skip(MAX_PAGE_BLOCKED_SENDERS));
-        self.settings.get_page(None)
     }
 
     /// Stores this copy, unless a change has replaced `previous` since it was loaded.
     pub fn replace_if_unchanged(&self, database: &Connection, previous: &Self) -> Result<()> {
         if Self::load_or_default(database)? == *previous { self.store(database) } else { Ok(()) }
-    }
-
-    pub fn set_blocked_senders(&mut self, senders: BTreeSet<AccountId>) {
-        self.own_blocks.retain(|sender| senders.contains(sender));
-        self.settings.blocked_senders = senders;
     }
 
     pub fn set_subscription(&mut self, device: DeviceId, subscription: Option<PushSubscription>) {

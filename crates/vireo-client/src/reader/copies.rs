@@ -16,9 +16,8 @@ use crate::peer::Peer;
 use crate::profile::attachments::store_sent_attachments;
 use crate::profile::attributes::store_attributes;
 use crate::profile::deliveries::store_current_audience;
-use crate::profile::groups::DetectedRestore;
 use crate::profile::outbox::{JOB_RETENTION, find_job, queue_notice};
-use crate::profile::properties::Property;
+use crate::profile::properties::record_restore;
 use crate::profile::sent::{SentRecord, find_key, store_copied_record};
 use crate::{EntryKind, GroupId, MessageId, Result, SentMessage};
 
@@ -47,7 +46,7 @@ impl EntryReader<'_> {
             }
         };
         if is_missing && device == self.recipient.device {
-            DetectedRestore.store(self.database)?;
+            record_restore(self.database)?;
         }
         Ok(if is_missing {
             EntryKind::SentMessagesMissing { device, key }

@@ -4,13 +4,13 @@ use bytes::Bytes;
 use vireo_protocol::{FlowId, MessageKey, encode};
 
 use super::EntryReader;
-use crate::crypto::chains::store_inbound_chain;
+use crate::crypto::chains::{is_chain_exposed, store_inbound_chain};
 use crate::crypto::opener::{OpenError, create_unreadable_error};
 use crate::crypto::sealed_box::open_box;
 use crate::groups::Groups;
 use crate::groups::exchange::{Admission, Reading};
 use crate::payload::Payload;
-use crate::payload::group::{GroupLabel, SealedBox};
+use crate::payload::group::{BodyKind, GroupHeader, GroupLabel, SealedBox};
 use crate::peer::Peer;
 use crate::profile::groups::raise_last_key;
 use crate::{EntryKind, RepairFailure};
@@ -28,6 +28,13 @@ impl<'a> EntryReader<'a> {
         let (group, sender) = (label.group, peer.account);
         let changed_row_count = self.database.total_changes();
         let admission = self.to_groups().admit_message(sender, label)?;
+        // The sender has not got this account's device list, which any envelope carries.
+        if let Some(GroupHeader { body: BodyKind::Chain { id, .. }, .. }) =
+            payload.decode_group_header()
+            && is_chain_exposed(self.database, peer, id)?
+        {
+            self.to_groups().request_records(group, sender, Some(label.records), label.records)?;
+        }
         self.has_queued_rows |= self.database.total_changes() > changed_row_count;
         let refusal = match admission {
             Admission::Granted => {

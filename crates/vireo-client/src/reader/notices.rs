@@ -7,13 +7,14 @@ use super::deferred::take_deferred_entry;
 use crate::crypto::opener::{OpenError, create_unreadable_error};
 use crate::device_changes::is_removal_known;
 use crate::groups::exchange::Reading;
-use crate::payload::notice::Notice;
+use crate::payload::notice::{HomeTime, Notice};
 use crate::payload::{Payload, Purpose};
 use crate::peer::Peer;
 use crate::profile::attachments::list_sent_messages;
 use crate::profile::deliveries::convert_to_local_id;
 use crate::profile::former_homes::record_archive;
 use crate::profile::groups::forget_chain_holder;
+use crate::settings_record::previous_release::store_block_report;
 use crate::{EntryKind, Result};
 
 impl EntryReader<'_> {
@@ -90,6 +91,14 @@ impl EntryReader<'_> {
                 if !list_sent_messages(self.database, id)?.is_empty() =>
             {
                 Ok(EntryKind::AttachmentUnavailable { recipient: peer.account, attachment: id })
+            }
+            Notice::Blocks { observations }
+                if peer.account == self.recipient.account
+                    && peer.device != self.recipient.device =>
+            {
+                let now = HomeTime { incarnation: self.entry_incarnation, timestamp: self.now };
+                store_block_report(self.database, &observations, now)?;
+                Ok(EntryKind::Control)
             }
             // An unread notice of a release before ae6e30d also names messages that were only requested.
             Notice::Replayed { .. } if !payload.has_only_shown_ids() => Ok(EntryKind::Control),

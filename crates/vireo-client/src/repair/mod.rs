@@ -25,9 +25,10 @@ mod tests;
 use std::time::Duration;
 
 use rusqlite::Connection;
-use vireo_protocol::{MessageKey, Timestamp};
+use vireo_protocol::{AccountId, Digest, MessageKey, Timestamp};
 
 use crate::Result;
+use crate::message_id::HeaderId;
 use crate::peer::Recipient;
 use crate::profile::sent::MAX_RESEND_AGE;
 use crate::profile::sql::Statements;
@@ -43,8 +44,11 @@ pub(crate) struct Repairs<'a> {
 
 /// `read_through` is the time of the last entry read.
 pub(crate) fn delete_obsolete_rows(database: &Connection, read_through: Timestamp) -> Result<()> {
-    let sql = "DELETE FROM received WHERE received_at < ?";
-    database.execute_cached(sql, [(read_through - RECEIVED_ID_RETENTION).0])?;
+    let sql = "DELETE FROM received WHERE received_at < ? RETURNING sender, message_id";
+    for (sender, id) in database.query_rows(sql, [(read_through - RECEIVED_ID_RETENTION).0])? {
+        let digest = compute_id_digest(AccountId(sender), HeaderId(id));
+        database.execute_cached("INSERT OR IGNORE INTO received_digests VALUES (?)", [digest])?;
+    }
     let sql = "DELETE FROM resend_quotas WHERE started_at < ?";
     database.execute_cached(sql, [(read_through - quota::TOTAL_PERIOD).0])?;
     let sql = "DELETE FROM offered_messages WHERE offered_at < ?";
@@ -61,9 +65,15 @@ pub(crate) fn delete_obsolete_rows(database: &Connection, read_through: Timestam
     Ok(())
 }
 
+/// A backup of any age can repeat a message, so these 8 bytes are kept for ever.
+fn compute_id_digest(sender: AccountId, id: HeaderId) -> i64 {
+    let digest = Digest::compute(&[b"vireo/received-id/1", &sender.0, &id.0]);
+    i64::from_be_bytes(std::array::from_fn(|index| digest.0[index]))
+}
+
 /// Exceeds `MAX_RESEND_AGE`, because a late offer can name older messages.
 const RECEIPT_RETENTION: Duration = Duration::from_hours(60 * 24);
 /// Requests for one message, and repetitions of one envelope of copies.
 const MAX_ATTEMPTS: u32 = 8;
-/// A backup that is older than this can send the messages of its outbox a second time.
+/// After this time, only a digest of the sender and the id remains, which a linked device does not inherit.
 const RECEIVED_ID_RETENTION: Duration = Duration::from_hours(365 * 24);

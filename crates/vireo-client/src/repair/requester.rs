@@ -4,7 +4,7 @@ use rusqlite::Connection;
 use serde::{Deserialize, Serialize};
 use vireo_protocol::{AccountId, DeviceId, MessageKey, Timestamp};
 
-use super::{MAX_ATTEMPTS, Repairs};
+use super::{MAX_ATTEMPTS, Repairs, compute_id_digest};
 use crate::message_id::HeaderId;
 use crate::payload::notice::Notice;
 use crate::payload::{Original, RepairToken};
@@ -53,7 +53,9 @@ impl Repairs<'_> {
         Original { id, key }: Original,
     ) -> Result<Option<MessageKey>> {
         let sql = "INSERT OR IGNORE INTO received VALUES (?, ?, ?)";
-        if self.database.execute_cached(sql, (sender.0, id.0, self.now.0))? == 0 {
+        if self.has_id_digest(sender, id)?
+            || self.database.execute_cached(sql, (sender.0, id.0, self.now.0))? == 0
+        {
             return Ok(None);
         }
         let Some(repair) = self.take_repair(sender, id)? else { return Ok(Some(key)) };
@@ -119,7 +121,13 @@ impl Repairs<'_> {
 
     pub fn is_shown(self, sender: AccountId, id: HeaderId) -> Result<bool> {
         let sql = "SELECT 1 FROM received WHERE sender = ? AND message_id = ?";
-        Ok(self.database.prepare_cached(sql)?.exists((sender.0, id.0))?)
+        Ok(self.database.prepare_cached(sql)?.exists((sender.0, id.0))?
+            || self.has_id_digest(sender, id)?)
+    }
+
+    fn has_id_digest(self, sender: AccountId, id: HeaderId) -> Result<bool> {
+        let sql = "SELECT 1 FROM received_digests WHERE digest = ?";
+        Ok(self.database.prepare_cached(sql)?.exists([compute_id_digest(sender, id)])?)
     }
 
     pub fn is_shown_or_requested(self, sender: AccountId, id: HeaderId) -> Result<bool> {

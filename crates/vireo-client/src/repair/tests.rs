@@ -458,7 +458,6 @@ fn confirmed_message_is_offered_only_to_an_addressee_that_lacks_it() {
 }
 
 #[test]
-#[should_panic(expected = "known issue")]
 fn message_of_an_outbox_that_is_restored_after_a_year_is_shown_once() {
     let fixture = Fixture::new();
     let original = Original { id: HeaderId::generate(), key: MessageKey::new(START_TIME, [0; 10]) };
@@ -468,5 +467,5 @@ fn message_of_an_outbox_that_is_restored_after_a_year_is_shown_once() {
         repairs.accept_content(fixture.addressee.account, original).unwrap().is_some()
     };
     assert_eq!([0, 365].map(is_shown_after), [true, false]);
-    assert!(!is_shown_after(366), "known issue: the recipient has forgotten the message id");
+    assert!(!is_shown_after(366), "the recipient has forgotten the message id");
 }

@@ -309,6 +309,14 @@ impl DeviceSession {
         self.retry_call(call::get_highest_key().into()).await
     }
 
+    /// Gets the last changes of blocks. A home of protocol version 3 lists none.
+    pub(crate) async fn get_block_changes(&self) -> Result<Vec<vireo_protocol::BlockChange>> {
+        match self.retry_call(call::get_block_changes().into()).await {
+            Err(error) if error.is_refusal(ErrorCode::InvalidRequest) => Ok(Vec::new()),
+            result => result,
+        }
+    }
+
     /// Gets one page of the account's settings.
     pub async fn get_settings(&self, query: SettingsQuery) -> Result<SettingsPage> {
         self.retry_call(call::get_settings(query).into()).await

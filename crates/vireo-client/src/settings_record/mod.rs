@@ -1,8 +1,10 @@
 //! The last change of each block and of the standby preferences, which outlasts the home.
 //!
-//! Each device and the directory hold a copy, and copies merge in any order. A home that differs from a change
-//! has either lost it in a recovery or got a later one, from any kind of client. `applied_incarnation` tells which.
+//! Each device and the directory hold a copy, and copies merge in any order. So do the last changes that the home
+//! lists. A home that still differs has either lost a change in a recovery or got a later one that it does not list.
+//! `applied_incarnation` tells which.
 
+pub(crate) mod previous_release;
 #[cfg(test)]
 mod tests;
 
@@ -13,7 +15,8 @@ use rusqlite::Connection;
 use serde::{Deserialize, Serialize};
 use vireo_protocol::limits::{MAX_BLOCKED_SENDERS, MAX_PAGE_BLOCKED_SENDERS};
 use vireo_protocol::{
-    AccountId, FederationId, Signed, StandbyPolicy, StandbyPreferences, Timestamp, Verify, decode,
+    AccountId, BlockChange as ListedChange, FederationId, Signed, StandbyPolicy,
+    StandbyPreferences, Timestamp, Verify, decode,
 };
 
 use crate::Result;
@@ -35,6 +38,18 @@ struct BlockChange {
     is_blocked: bool,
     /// The last incarnation whose home has had this change, or starts with it.
     applied_incarnation: u64,
+    /// The greatest of all changes of this sender.
+    author: BlockAuthor,
+}
+
+/// Which kind of client has blocked a sender.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+enum BlockAuthor {
+    Unknown,
+    /// A device that reads this record.
+    Reader,
+    /// Possibly a device of ae6e30d, which repeats the block after a recovery.
+    Other,
 }
 
 #[derive(Clone, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -93,14 +108,18 @@ impl SettingsRecord {
 
     pub fn merge(&mut self, other: Self) {
         for (sender, change) in other.blocks {
-            let last = self.blocks.entry(sender).or_insert(change);
-            *last = change.max(*last);
+            self.merge_block(sender, change);
         }
         let changes = self.standby.take().into_iter().chain(other.standby);
         self.standby = changes.max_by_key(|StandbyChange { policy, applied_incarnation }| {
             (get_rank(policy), policy.signature, *applied_incarnation)
         });
         self.claimed_incarnation = self.claimed_incarnation.max(other.claimed_incarnation);
+    }
+
+    fn merge_block(&mut self, sender: AccountId, change: BlockChange) {
+        let last = self.blocks.entry(sender).or_insert(change);
+        *last = BlockChange { author: change.author.max(last.author), ..change.max(*last) };
     }
 
     /// Returns the part that the directory stores. An older change stays on the devices that have seen it.
@@ -130,35 +149,63 @@ impl SettingsRecord {
         self.blocks.get(&sender).map(|change| change.is_blocked)
     }
 
-    /// Records a change that the home has made by `time`. It outranks each known one, whatever the clocks.
+    /// Records a change that this device has made by `time`.
     pub fn set_block(&mut self, sender: AccountId, is_blocked: bool, time: HomeTime) {
+        self.add_block_change(sender, is_blocked, time, BlockAuthor::Reader);
+    }
+
+    /// Records a change that any client has made by `time`, unless the last change has that result.
+    pub fn confirm_block(&mut self, sender: AccountId, is_blocked: bool, time: HomeTime) {
+        if self.get_block(sender) != Some(is_blocked) {
+            self.add_block_change(sender, is_blocked, time, BlockAuthor::Other);
+        }
+    }
+
+    /// The change outranks each known one, whatever the clocks.
+    fn add_block_change(
+        &mut self,
+        sender: AccountId,
+        is_blocked: bool,
+        time: HomeTime,
+        author: BlockAuthor,
+    ) {
         let applied_incarnation = time.incarnation;
         let time = self.blocks.get(&sender).map_or(time, |BlockChange { time: last, .. }| {
             time.max(HomeTime { timestamp: last.timestamp + Duration::from_millis(1), ..*last })
         });
-        self.blocks.insert(sender, BlockChange { time, is_blocked, applied_incarnation });
-    }
-
-    /// Like [`Self::set_block`], unless the last change has that result.
-    pub fn confirm_block(&mut self, sender: AccountId, is_blocked: bool, time: HomeTime) {
-        if self.get_block(sender) != Some(is_blocked) {
-            self.set_block(sender, is_blocked, time);
-        }
+        let author = if is_blocked { author } else { BlockAuthor::Unknown };
+        self.merge_block(sender, BlockChange { time, is_blocked, applied_incarnation, author });
     }
 
     /// Adds the blocks that a home of `incarnation` had at an unknown time. Any known change outranks them.
     pub fn add_undated_blocks(&mut self, senders: &BTreeSet<AccountId>, incarnation: u64) {
-        let time = HomeTime { incarnation: 0, timestamp: Timestamp(0) };
-        let change = BlockChange { time, is_blocked: true, applied_incarnation: incarnation };
+        let (time, author) =
+            (HomeTime { incarnation: 0, timestamp: Timestamp(0) }, BlockAuthor::Other);
+        let change =
+            BlockChange { time, is_blocked: true, applied_incarnation: incarnation, author };
         for &sender in senders {
             self.blocks.entry(sender).or_insert(change);
         }
     }
 
+    /// Adds the `changes` that the home of `incarnation` lists.
+    pub fn add_listed_changes(&mut self, changes: &[ListedChange], incarnation: u64) {
+        for &ListedChange { sender, blocked, changed_at } in changes {
+            let time = HomeTime { incarnation, timestamp: changed_at };
+            if self.blocks.get(&sender).is_none_or(|last| last.time < time) {
+                self.add_block_change(sender, blocked, time, BlockAuthor::Other);
+            }
+        }
+    }
+
     /// Adopts the changes in the home's `blocked` senders. The home has lost each remaining difference.
     ///
-    /// This copy must include the directory's, and both must have been read before `blocked`.
+    /// This copy must include the directory's and the listed changes, and all must have been read before `blocked`.
     pub fn observe_blocks(&mut self, blocked: &BTreeSet<AccountId>, time: HomeTime) {
+        // A block that a full record lacks is older than its changes, and must not evict them.
+        if self.blocks.len() >= MAX_SHARED_CHANGE_COUNT {
+            self.add_undated_blocks(blocked, time.incarnation);
+        }
         for sender in Vec::from_iter(self.blocks.keys().chain(blocked).copied()) {
             let is_blocked = blocked.contains(&sender);
             match self.blocks.get_mut(&sender) {
@@ -166,7 +213,7 @@ impl SettingsRecord {
                     last.applied_incarnation = last.applied_incarnation.max(time.incarnation)
                 }
                 Some(last) if last.applied_incarnation < time.incarnation => {}
-                _ => self.set_block(sender, is_blocked, time),
+                _ => self.confirm_block(sender, is_blocked, time),
             }
         }
     }
@@ -240,7 +287,7 @@ fn get_rank(policy: &StandbyPolicy) -> (u64, u64) {
     (policy.incarnation, policy.version)
 }
 
-/// They take about 43 KiB.
+/// They take about 44 KiB.
 const MAX_SHARED_CHANGE_COUNT: usize = 1024;
 /// Every block that a home accepts, and as many lifted ones.
 const MAX_STORED_CHANGE_COUNT: usize = 2 * MAX_BLOCKED_SENDERS as usize;

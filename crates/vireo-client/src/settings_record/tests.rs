@@ -17,6 +17,18 @@ enum Mutant {
     EveryClaimMarks,
     ClaimMarksUnappliedChanges,
     DeviceAdoptsEveryDifference,
+    DeviceIgnoresListedChanges,
+}
+
+/// What the homes of a trace support.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
+enum Homes {
+    #[default]
+    ListingChanges,
+    /// They list no change, like those of ae6e30d.
+    Version3,
+    /// Likewise, and no client makes a change that only such a list would reveal.
+    Version3WithVisibleChanges,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -42,7 +54,9 @@ enum Step {
 
 #[derive(Clone, Default, PartialEq, Eq, Hash)]
 struct World {
+    homes: Homes,
     recovery_count: u64,
+    listed_change: Option<ListedChange>,
     is_blocked_at_home: bool,
     directory: SettingsRecord,
     devices: [SettingsRecord; 2],
@@ -53,7 +67,7 @@ struct World {
     change_count: u64,
     /// An HTTP client's change that no device has seen is lost with its home.
     has_unseen_change: bool,
-    /// Whether a claim may lack a change. Until the devices have applied it, it outranks an unrecorded one.
+    /// Whether a claim may lack a change.
     has_late_change: bool,
     is_late_change_due: bool,
 }
@@ -74,7 +88,9 @@ impl World {
     fn observe_home(&mut self, device: usize) {
         let (blocked, time) = (self.is_blocked_at_home.then_some(SENDER), self.get_time());
         // A change that reverts an unrecorded one is not visible.
-        self.has_unseen_change &= !self.is_recorded();
+        self.has_unseen_change &=
+            self.homes == Homes::Version3WithVisibleChanges && !self.is_recorded();
+        self.devices[device].add_listed_changes(self.listed_change.as_slice(), time.incarnation);
         self.devices[device].observe_blocks(&blocked.into_iter().collect(), time);
     }
 
@@ -91,7 +107,7 @@ impl World {
         let incarnation = self.recovery_count + 1;
         match step {
             Step::HttpChange | Step::Change { is_recorded: false, .. }
-                if self.is_late_change_due =>
+                if self.is_late_change_due && self.homes == Homes::Version3WithVisibleChanges =>
             {
                 return None;
             }
@@ -99,6 +115,12 @@ impl World {
                 self.change_count += 1;
                 self.expected = !self.expected;
                 self.is_blocked_at_home = self.expected;
+                let (blocked, changed_at) = (self.expected, self.get_time().timestamp);
+                self.listed_change = Some(ListedChange { sender: SENDER, blocked, changed_at })
+                    .filter(|_| {
+                        self.homes == Homes::ListingChanges
+                            && mutant != Some(Mutant::DeviceIgnoresListedChanges)
+                    });
                 self.has_late_change |= !self.claims.is_empty();
                 self.has_unseen_change = matches!(step, Step::HttpChange);
                 if let Step::Change { device, is_recorded } = step {
@@ -155,7 +177,7 @@ impl World {
                 }
                 (self.is_blocked_at_home, self.claims) = (is_blocked, BTreeSet::new());
                 self.is_late_change_due = std::mem::take(&mut self.has_late_change);
-                self.recovery_count += 1;
+                (self.recovery_count, self.listed_change) = (self.recovery_count + 1, None);
             }
         }
         Some(self)
@@ -174,7 +196,7 @@ impl World {
 }
 
 /// Returns the shortest of all traces of up to 7 steps that ends with a wrong block.
-fn find_violation(mutant: Option<Mutant>) -> Option<Vec<Step>> {
+fn find_violation(homes: Homes, mutant: Option<Mutant>) -> Option<Vec<Step>> {
     let mut steps = vec![Step::HttpChange];
     for flag in [false, true] {
         steps
@@ -184,7 +206,8 @@ fn find_violation(mutant: Option<Mutant>) -> Option<Vec<Step>> {
             steps.push(Step::Claim { device, has_home_answered: flag });
         }
     }
-    let (mut visited, mut frontier) = (HashSet::new(), vec![(World::default(), Vec::new())]);
+    let (mut visited, mut frontier) =
+        (HashSet::new(), vec![(World { homes, ..World::default() }, Vec::new())]);
     for _ in 0..7 {
         for (world, trace) in std::mem::take(&mut frontier) {
             for &step in &steps {
@@ -204,8 +227,17 @@ fn find_violation(mutant: Option<Mutant>) -> Option<Vec<Step>> {
 
 #[test]
 fn last_change_of_a_block_outlasts_every_order_of_changes_and_recoveries() {
-    let violation = find_violation(None);
-    assert!(violation.is_none(), "{violation:?}");
+    for homes in [Homes::ListingChanges, Homes::Version3WithVisibleChanges] {
+        let violation = find_violation(homes, None);
+        assert!(violation.is_none(), "{homes:?}: {violation:?}");
+    }
+}
+
+#[test]
+#[should_panic(expected = "known issue")]
+fn last_change_of_a_block_outlasts_a_recovery_between_homes_of_version_3() {
+    let violation = find_violation(Homes::Version3, None);
+    assert!(violation.is_none(), "known issue: {violation:?}");
 }
 
 #[test]
@@ -217,8 +249,14 @@ fn model_detects_each_mutant() {
         Mutant::ClaimMarksUnappliedChanges,
         Mutant::DeviceAdoptsEveryDifference,
     ] {
-        assert!(find_violation(Some(mutant)).is_some(), "{mutant:?}");
+        assert!(
+            find_violation(Homes::Version3WithVisibleChanges, Some(mutant)).is_some(),
+            "{mutant:?}"
+        );
     }
+    assert!(
+        find_violation(Homes::ListingChanges, Some(Mutant::DeviceIgnoresListedChanges)).is_some()
+    );
 }
 
 fn sign_policy(key: &SecretKey, home_count: u8) -> Signed<StandbyPolicy> {
@@ -240,6 +278,19 @@ fn shared_part_has_the_newest_changes_and_fits_the_directory() {
     let part = record.to_shared_part();
     assert_eq!(part.list_blocked_senders(), (1..=1024).map(create_sender).collect());
     assert!(encode(&part).len() + 16 <= SealedSettings::MAX_CIPHERTEXT_BYTES);
+}
+
+#[test]
+fn old_blocks_that_a_new_device_sees_evict_no_recent_change() {
+    let create_time = |seconds| HomeTime { incarnation: 1, timestamp: Timestamp(seconds) };
+    let blocked = BTreeSet::from_iter((0..3000).map(|_| AccountId(rand::random())));
+    let mut record = SettingsRecord::default();
+    record.observe_blocks(&blocked, create_time(1));
+    record.set_block(SENDER, false, create_time(2));
+    let mut new_device = record.to_shared_part();
+    new_device.observe_blocks(&blocked, create_time(3));
+    assert_eq!(new_device.list_blocked_senders(), blocked);
+    assert_eq!(new_device.to_shared_part().get_block(SENDER), Some(false));
 }
 
 #[test]
