@@ -121,6 +121,8 @@ cannot pass another's message to a third as new. Relays see no group id.
 | A profile that detects its restore starts a new chain in every group. | Each member has advanced past a used index, and would request a repair of each such message |
 | A repair is pairwise, for a member of the audience that rule 6 still permits. It never has a chain key; the next message brings the current one. | The token is the same for all members |
 | A device with the account key sends each new device list to the members of its groups, and the records to its own account. A shared body uses a list that is at most a minute old, as a one-to-one message does. | Fetching 1,000 lists each minute is too expensive, so a chain body fetches none |
+| After a gap in its timeline, a device sends nothing until the owner or two members confirm its records. | The gap may have dropped a removal. One member may be the removed one; waiting for a second without limit would stall a group whose others are offline. |
+| A sender fetches the lists of the members that it has blocked. A member that gets a message under a chain which its revoked device has answers with its list. | A block refuses the notice of the revocation, and a notice can expire. In the second case, the messages until that answer are still exposed. |
 | A linked device inherits no chain. | It gets each with the sender's next message, and requests what was unread at the link |
 | A sender that learns of a member late tells it the key of its last message without that member. It sends no content. | An admin could otherwise get history for a new member by backdating the addition |
 
@@ -151,8 +153,8 @@ One run of `limits/active_group.toml` failed without a violation: p99 was 103 ms
 Each of six rules for keys was disabled in turn, and failed exactly one test of `outbox/group_tests.rs`: rotation at a removal, rotation at a revocation, no chain body after a later
 addition, giving out only the run's own chain, advancing after each message, and binding a chain to its group.
 
-The worst gap is the creation: each invitation has all records, so 1,000 members cost 35 MB. The ciphertext could be one shared body with a wrapped key in each part, but a shared
-body has at most 16 KiB. That limit also puts the excess of a 16 KiB message into every part (655 KB). A further change costs an ordinary envelope for each member, and `list_conversations` passes the last 30 days' deliveries to each member.
+The creation cost 35 MB, because each invitation had all records, and a shared body at most 16 KiB. Accounts that get the same notice now share its ciphertext, with a wrapped key in each part.
+The limit protected the home, which hashes the body for each copy, so it became one of body × copies. A further change costs an ordinary envelope for each member, and `list_conversations` passes the last 30 days' deliveries to each member.
 
 The seeded device scenarios found one fault in their first run: a message that crossed its sender's removal was an `Unreadable` entry, which promises a later result. It is now `GroupMessageRefused`.
 

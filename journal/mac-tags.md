@@ -78,7 +78,7 @@ That cover was lost if the sender was recovered, or moved to `ae6e30d`, before t
 **The first option was rejected too early, and is now built.** A former home's probe creates a record, but not a delivery, so the condition is `delivered_through` = 0. The former home cannot pass it with a
 valid lower key, because the floor has that. The cost falls only on an account that has answered a fence probe, which one row records. `ae6e30d` moves that row without knowing it, but does not write it, so an import from
 version 3 writes it too. The row is read only for a flow's first message, once the account has retired a record. The sender's cover is deleted, and the last envelope of a flow expires at once.
-The mutant `trust-tag-after-retirement` fails the model.
+The mutant `trust-tag-after-retirement` fails the model. One case remains: a former home that holds a valid envelope above the floor can deliver that first, and the invalid one after it.
 
 ## A wrong guess in the library
 

@@ -24,10 +24,11 @@ a change during a directory outage, a restored profile, a restored directory and
 Five mutants fail it. Two of them were mistakes of the design on paper: every claim marked its entries, although an earlier claim can be the one that commits; and a claim marked entries that the
 current home had not received yet, although the claim can end as a move.
 
-The model's first runs found two traces that the record cannot decide. Both need an unreachable directory and a recovery. The model now excludes them, and both are known issues:
-an HTTP client reverts an unrecorded change, which no other device can see; and an unrecorded change at the new home is overwritten by an older one that arrives late.
+The model's first runs found two traces that the record alone cannot decide: an HTTP client reverts an unrecorded change, and an older change arrives after an unrecorded one at the new home.
+The cause was that devices inferred changes from a set. The home now lists its last 64 changes, and `RepeatBlocked` applies only if that block has not changed there. The model excludes the traces only for homes of ae6e30d.
 
-**Costs.** `set_blocked` and `set_standby_preferences` open a connection to the directory, read and write. An account that has never changed either does not contact it. A device of ae6e30d no longer
-gets reports from upgraded ones, so it repeats a block that they have lifted. Sending it reports would keep the leak to the new home, and its repetition cannot be told from an HTTP client's new block.
+**Compatibility was dropped too early.** The first version neither imported an upgraded profile's history of blocks nor sent reports to devices of ae6e30d, so a recovery restored lifted blocks.
+`previous_release.rs` now does both, and can be deleted with that release. A report names only blocks that no upgraded device has made, unless the directory is old too.
 
-**Code.** The library gained 874 lines and lost 635, so it is not smaller. It has lost the notices, the reports, the withdrawals and the prekey probe, and what remains is a pure merge that a model can check.
+**Costs.** `set_blocked` and `set_standby_preferences` open a connection to the directory, read and write. An account that has never changed either does not contact it.
+The library is larger than with the notices, but its merge is a pure function that a model can check.

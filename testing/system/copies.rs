@@ -69,7 +69,7 @@ async fn bad_request_is_refused_whole_and_a_conflict_refuses_one_copy() {
     modified.copies[39].part = "modified".into();
     for (request, expected) in [
         (sign_copies(&alice, 1025, "text".into()), ErrorCode::TooLarge),
-        (sign_copies(&alice, 2, "x".repeat(16_385)), ErrorCode::TooLarge),
+        (sign_copies(&alice, 2, "x".repeat(65_537)), ErrorCode::TooLarge),
         (sign_copies(&alice, 0, "text".into()), ErrorCode::InvalidRequest),
         (sign_copies(&bob, 2, "text".into()), ErrorCode::Unauthorized),
         (modified, ErrorCode::InvalidSignature),

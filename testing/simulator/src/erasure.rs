@@ -9,7 +9,7 @@ use vireo_protocol::{
 };
 use vireo_state::Keyspace;
 
-use crate::fixtures::create_relay_id;
+use crate::fixtures::{create_policy_request, create_relay_id};
 use crate::relay_pair::{ACCOUNTS, DELIVERY_WINDOW, RelayPair};
 
 const DAY: Duration = Duration::from_hours(24);
@@ -84,4 +84,22 @@ fn erasure_is_refused_during_a_fence() {
         panic!("{outputs:?}")
     };
     assert_eq!(error.code, ErrorCode::Moving);
+}
+
+#[test]
+fn erased_account_hops_only_to_a_relay_that_keeps_it_erased() {
+    for is_old_destination in [false, true] {
+        let (mut pair, destination) = (RelayPair::new(), create_relay_id(1));
+        pair.registers.closing_relays.insert(create_relay_id(0));
+        pair.send_request(RECIPIENT, 0, create_policy_request(pair.get_route(RECIPIENT)));
+        send_query(&mut pair, 0, AdminQuery::EraseAccount(RECIPIENT));
+        pair.nodes[0].shared.old_relay = is_old_destination.then_some(destination);
+        send_query(&mut pair, 0, AdminQuery::OfferMove { account: RECIPIENT, destination });
+        assert_eq!(pair.get_route(RECIPIENT).home == destination, !is_old_destination);
+        let key = pair.send_message(SENDER, RECIPIENT);
+        assert_eq!(
+            pair.get_status(SENDER, key),
+            MessageStatus::Expired(ExpiryReason::AccountClosed)
+        );
+    }
 }

@@ -117,6 +117,13 @@ async fn approval_after_a_recovery_reports_whether_the_device_has_the_account_ke
 
 #[tokio::test]
 async fn approval_fails_if_another_profile_has_approved_without_the_key_after_a_recovery() {
+    tokio::join!(
+        assert_foreign_approval_is_reported(false),
+        assert_foreign_approval_is_reported(true)
+    );
+}
+
+async fn assert_foreign_approval_is_reported(is_repeated_without_key: bool) {
     let federation = TestFederation::start(2).await;
     let phone = federation.create_client("phone", 0).await;
     let tablet = link_device(&federation, &phone, "tablet", true).await;
@@ -128,6 +135,9 @@ async fn approval_fails_if_another_profile_has_approved_without_the_key_after_a_
     apply_timeout(tablet.approve_link(&code, false)).await.unwrap();
     apply_timeout(request.wait_for_approval()).await.unwrap();
 
+    if is_repeated_without_key {
+        drop(apply_timeout(phone.approve_link(&code, false)).await);
+    }
     let result = apply_timeout(phone.approve_link(&code, true)).await;
     let has_key = federation.load_keys("laptop").1.is_some();
     assert!(has_key || result.is_err(), "the approval succeeds without the account key");

@@ -84,6 +84,23 @@ async fn repetition_of_a_forgotten_idempotency_key_is_not_expired() {
 }
 
 #[tokio::test]
+#[should_panic(expected = "the recipient has shown the message")]
+async fn repetition_of_a_forgotten_idempotency_key_is_not_expired_after_a_recovery() {
+    let federation = TestFederation::start(2).await;
+    let (alice, bob) = start_conversation(&federation).await;
+    federation.back_up_profile("bob", "backup");
+    let draft = Draft::new(alice.account(), "text").with_key("key");
+    assert_eq!(send_draft(&bob, draft.clone()).await, MessageStatus::Delivered);
+    alice.set_blocked(bob.account(), true).await.unwrap();
+    drop(bob);
+    destroy_home(&federation).await;
+
+    let bob = federation.open_client("backup").await;
+    apply_timeout(bob.recover_at(&federation.get_relay(0).url, None, &drop)).await.unwrap();
+    assert_ne!(send_draft(&bob, draft).await, BLOCKED, "the recipient has shown the message");
+}
+
+#[tokio::test]
 async fn alias_of_a_forgotten_idempotency_key_is_shown_once_from_an_upgraded_device() {
     let federation = TestFederation::start(1).await;
     let (alice, bob) =

@@ -228,3 +228,25 @@ async fn recovery_from_a_lost_home_keeps_the_replaced_identity_key_of_another_de
     apply_timeout(laptop.recover_at(&federation.get_relay(0).url, None, &drop)).await.unwrap();
     assert_eq!(apply_timeout(laptop.list_devices()).await.unwrap()[0], expected);
 }
+
+#[tokio::test]
+#[should_panic(expected = "the dropped device has inherited the listed key")]
+async fn approver_of_a_device_that_a_recovery_has_dropped_replaces_its_identity_key() {
+    let federation = TestFederation::start(2).await;
+    let phone = federation.create_client("phone", 1).await;
+    let laptop = link_device(&federation, &phone, "laptop", true).await;
+    phone.close().await.unwrap();
+    let dropped = link_device(&federation, &laptop, "dropped", false).await.device();
+    let inherited = laptop.list_devices().await.unwrap()[1].encryption_key;
+    destroy_home(&federation).await;
+    let phone = federation.open_client("phone").await;
+    apply_timeout(phone.recover_at(&federation.get_relay(0).url, None, &drop)).await.unwrap();
+    apply_timeout(laptop.synchronize()).await.unwrap();
+    laptop.close().await.unwrap();
+    let devices = phone.list_devices().await.unwrap();
+    assert!(devices.iter().all(|device| device.id != dropped || device.revoked));
+    assert_ne!(
+        devices[1].encryption_key, inherited,
+        "the dropped device has inherited the listed key"
+    );
+}

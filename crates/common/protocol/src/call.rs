@@ -89,6 +89,17 @@ pub fn get_highest_key() -> AccountCall<MessageKey> {
     Call { request: AccountRequest::GetHighestKey, parse_response: Response::into_highest_key }
 }
 
+/// [`AccountRequest::GetStatuses`].
+pub fn get_statuses(
+    first_key: MessageKey,
+    key_count: u8,
+) -> AccountCall<Vec<Result<MessageStatus, crate::ErrorCode>>> {
+    Call {
+        request: AccountRequest::GetStatuses { first_key, key_count },
+        parse_response: Response::into_statuses,
+    }
+}
+
 /// [`AccountRequest::GetBlockChanges`].
 pub fn get_block_changes() -> AccountCall<Vec<crate::BlockChange>> {
     Call { request: AccountRequest::GetBlockChanges, parse_response: Response::into_block_changes }
@@ -215,6 +226,9 @@ define_parsers! {
     }
     into_highest_key -> MessageKey {
         "HighestKey", Self::Account(AccountResponse::HighestKey(key)) => key
+    }
+    into_statuses -> Vec<Result<MessageStatus, crate::ErrorCode>> {
+        "Statuses", Self::Account(AccountResponse::Statuses(statuses)) => statuses
     }
     into_block_changes -> Vec<crate::BlockChange> {
         "BlockChanges", Self::Account(AccountResponse::BlockChanges(changes)) => changes

@@ -65,6 +65,13 @@ pub enum AccountRequest {
     },
     /// Needs protocol version 4.
     Attachment(AttachmentRequest),
+    /// Has the effect of `GetStatus` for consecutive keys. Needs protocol version 4. Answered with `Statuses`.
+    GetStatuses {
+        /// The first key.
+        first_key: MessageKey,
+        /// The number of keys.
+        key_count: u8,
+    },
 }
 
 impl Verify for AccountRequest {
@@ -92,6 +99,7 @@ impl Verify for AccountRequest {
             | Self::HideHistory
             | Self::GetHighestKey
             | Self::GetBlockChanges
+            | Self::GetStatuses { .. }
             | Self::RepeatBlocked { .. }
             | Self::Attachment(_)
             | Self::CloseAccount => {}
@@ -285,6 +293,8 @@ pub enum AccountResponse {
     Attachments(Vec<StoredAttachment>),
     /// The ciphertext of one chunk of an attachment.
     Chunk(Blob),
+    /// For each key, its status or the code of the error that `GetStatus` would have returned.
+    Statuses(Vec<Result<MessageStatus, crate::ErrorCode>>),
 }
 
 /// An account as one of its devices sees it.

@@ -6,8 +6,10 @@ use std::time::Duration;
 pub const MAX_CIPHERTEXT_BYTES: usize = 256 * 1024;
 /// Maximum number of copies in one submit.
 pub const MAX_SUBMIT_RECIPIENTS: usize = 1024;
-/// Maximum length of the bytes that those copies share. Each copy's digest covers them again.
+/// Maximum length of the bytes that so many copies share. Each copy's digest covers them again.
 pub const MAX_SHARED_BODY_BYTES: usize = 16 * 1024;
+/// Maximum length of the bytes that proportionally fewer copies share.
+pub const MAX_LARGE_SHARED_BODY_BYTES: usize = 64 * 1024;
 /// Maximum length of a frame or HTTP body. It holds one page plus the entry that overflows it.
 pub const MAX_FRAME_BYTES: usize = 1024 * 1024;
 /// Size at which a timeline page or a move chunk ends.

@@ -7,7 +7,9 @@ use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
 use crate::envelope::{compute_root, sign_leaves};
-use crate::limits::{MAX_CIPHERTEXT_BYTES, MAX_SHARED_BODY_BYTES, MAX_SUBMIT_RECIPIENTS};
+use crate::limits::{
+    MAX_CIPHERTEXT_BYTES, MAX_LARGE_SHARED_BODY_BYTES, MAX_SHARED_BODY_BYTES, MAX_SUBMIT_RECIPIENTS,
+};
 use crate::{
     AccountId, ApiError, Blob, DeviceId, Digest, Envelope, ErrorCode, FederationId, FlowId,
     Message, MessageKey, RelayId, SecretKey, Signature, SignatureChecks, Submit, SubmitExtension,
@@ -87,10 +89,19 @@ impl SharedBody {
     /// Checks the number of `copies`, and the lengths of this body and of their ciphertexts.
     pub fn check_limits(&self, copies: &[MessageCopy]) -> Result<(), ApiError> {
         let body_bytes = self.byte_count();
-        ApiError::check_limit("the number of copies", copies.len(), MAX_SUBMIT_RECIPIENTS)?;
-        ApiError::check_limit("the length of head and tail", body_bytes, MAX_SHARED_BODY_BYTES)?;
+        ApiError::check_limit(
+            "the length of head and tail",
+            body_bytes,
+            MAX_LARGE_SHARED_BODY_BYTES,
+        )?;
+        ApiError::check_limit("the number of copies", copies.len(), self.compute_max_copy_count())?;
         let part_bytes = copies.iter().map(|copy| copy.part.len()).max().unwrap_or(0);
         ApiError::check_limit("ciphertext length", body_bytes + part_bytes, MAX_CIPHERTEXT_BYTES)
+    }
+
+    /// Returns how many copies of one request may share this body.
+    pub fn compute_max_copy_count(&self) -> usize {
+        MAX_SUBMIT_RECIPIENTS * MAX_SHARED_BODY_BYTES / self.byte_count().max(MAX_SHARED_BODY_BYTES)
     }
 
     /// Returns the total length of `head` and `tail`.

@@ -68,7 +68,8 @@ fn request_beyond_a_limit_is_refused_with_its_cause() {
     overflowing.first_key = MessageKey::new(Timestamp(1), [0xff; 10]);
     for (request, code, expected) in [
         (create_request(1025, 600, |_| 0), ErrorCode::TooLarge, "copies is 1025"),
-        (create_request(2, 16_385, |_| 0), ErrorCode::TooLarge, "head and tail is 16385"),
+        (create_request(2, 65_537, |_| 0), ErrorCode::TooLarge, "head and tail is 65537"),
+        (create_request(1024, 16_385, |_| 0), ErrorCode::TooLarge, "copies is 1024"),
         (create_request(2, 600, |_| 262_000), ErrorCode::TooLarge, "ciphertext length is 262600"),
         (create_request(0, 600, |_| 0), ErrorCode::InvalidRequest, "no copies"),
         (overflowing, ErrorCode::InvalidRequest, "not a UUIDv7"),

@@ -131,11 +131,11 @@ impl Client {
         // The approval advances this flow's key, which the outbox's check for a restore must read first.
         self.wait_until_sealed(context.account).await?;
         let device = code.device.id;
-        if share_account_key && self.may_have_foreign_approval(&info, device).await? {
-            context
-                .profile
-                .write(move |database| ApprovalRecords::mark_foreign_approval(database, device))
-                .await?;
+        let is_foreign = self.may_have_foreign_approval(&info, device).await?;
+        let mark_foreign =
+            move |database: &_| ApprovalRecords::mark_foreign_approval(database, device);
+        if is_foreign && share_account_key {
+            context.profile.write(mark_foreign).await?;
         }
         let (pending, is_listed) = (code.clone(), info.devices.record.is_active(code.device.id));
         let account_seed = share_account_key.then(|| account_key.to_seed());
@@ -154,7 +154,12 @@ impl Client {
         };
         let seal = context.profile.write(move |database| {
             store_device_list(database, &devices)?;
-            PendingApprovals::seal_approval(database, &sender, device)
+            let record = PendingApprovals::seal_approval(database, &sender, device)?;
+            // This call's answer follows from its own record, and the next one's must not.
+            if is_foreign {
+                mark_foreign(database)?;
+            }
+            Ok(record)
         });
         seal.await
     }

@@ -136,6 +136,11 @@ pub(super) fn encode_shared_context(sender: AccountId, device: DeviceId, id: Hea
     encode(&("vireo/group-message/1", sender, device, id))
 }
 
+/// Returns the associated data of a notice about a group's members.
+pub(crate) fn encode_notice_context(sender: Peer) -> Vec<u8> {
+    encode(&("vireo/group-notice/1", sender))
+}
+
 fn derive_label_key(content_key: &[u8; 32]) -> [u8; 32] {
     Digest::compute(&[b"vireo/group-label/1", content_key]).0
 }

@@ -1,7 +1,7 @@
 //! Encrypts for the identity keys of devices, without a ratchet and so without forward secrecy.
 
 use rusqlite::Connection;
-use vireo_protocol::{Device, DeviceId, Digest, EncryptionKey};
+use vireo_protocol::{Blob, Device, DeviceId, Digest, EncryptionKey};
 use vodozemac::{Curve25519PublicKey, Curve25519SecretKey};
 
 use super::cipher::{decrypt_once, encrypt_once};
@@ -12,16 +12,40 @@ use crate::payload::group::SealedBox;
 
 /// The result does not authenticate its sender, who must sign it.
 pub(crate) fn seal_box(devices: &[Device], associated_data: &[u8], plaintext: &[u8]) -> SealedBox {
-    let (secret, content_key) = (Curve25519SecretKey::new(), rand::random::<[u8; 32]>());
-    let public_key = EncryptionKey(Curve25519PublicKey::from(&secret).to_bytes());
-    let wrap_key = |device: &Device| {
-        let key = derive_wrapping_key(&secret, device.encryption_key, public_key)?;
-        Some((get_device_prefix(device.id), encrypt_once(&key, &[], &content_key).into()))
-    };
+    let keys = BoxKeys::generate();
     SealedBox {
-        public_key,
-        wrapped_keys: devices.iter().filter_map(wrap_key).collect(),
-        ciphertext: encrypt_once(&content_key, associated_data, plaintext).into(),
+        ciphertext: keys.encrypt_content(associated_data, plaintext),
+        ..keys.create_empty_box(devices)
+    }
+}
+
+/// The keys of one plaintext, which may be for several accounts.
+pub(super) struct BoxKeys {
+    secret: Curve25519SecretKey,
+    public_key: EncryptionKey,
+    content_key: [u8; 32],
+}
+
+impl BoxKeys {
+    pub fn generate() -> Self {
+        let secret = Curve25519SecretKey::new();
+        let public_key = EncryptionKey(Curve25519PublicKey::from(&secret).to_bytes());
+        Self { secret, public_key, content_key: rand::random() }
+    }
+
+    /// Must be called only once.
+    pub fn encrypt_content(&self, associated_data: &[u8], plaintext: &[u8]) -> Blob {
+        encrypt_once(&self.content_key, associated_data, plaintext).into()
+    }
+
+    /// Returns a box for `devices` that lacks its ciphertext.
+    pub fn create_empty_box(&self, devices: &[Device]) -> SealedBox {
+        let wrap_key = |device: &Device| {
+            let key = derive_wrapping_key(&self.secret, device.encryption_key, self.public_key)?;
+            Some((get_device_prefix(device.id), encrypt_once(&key, &[], &self.content_key).into()))
+        };
+        let wrapped_keys = devices.iter().filter_map(wrap_key).collect();
+        SealedBox { public_key: self.public_key, wrapped_keys, ciphertext: Blob::default() }
     }
 }
 

@@ -10,13 +10,14 @@ use vireo_protocol::{
     MessageKey, Prekey, SecretKey, Signed, SubmitMany, Timestamp, encode,
 };
 
-use super::chains::{OutboundChain, encode_shared_context, encrypt_label};
+use super::chains::{OutboundChain, encode_notice_context, encode_shared_context, encrypt_label};
 use super::cipher::encrypt_once;
 use super::fallback::{StoredKey, clear_session_request, load_stored_key, replace_stored_key};
 use super::identity_keys::find_listed_secret;
 use super::lookahead::ContentKey;
 use super::prekeys::load_published_prekeys;
 use super::ratchets::{Ratchets, Run};
+use super::sealed_box::BoxKeys;
 use super::shared_bodies::split_ciphertexts;
 use crate::Result;
 use crate::message_id::HeaderId;
@@ -267,7 +268,7 @@ impl<'a> Sealer<'a> {
             let label = encrypt_label(&content_key, &group_label);
             self.add_extension(Extension::Group(GroupHeader { body: BodyKind::Single, label }));
         }
-        // An empty notice without another one only carries receipts, or a change of a group.
+        // An empty notice without another one only carries receipts.
         let is_silent = match label.purpose {
             Purpose::Notice => {
                 content == encode(&Notice::EMPTY)
@@ -314,7 +315,7 @@ impl<'a> Sealer<'a> {
         chain: Option<&mut OutboundChain>,
         content: &[u8],
     ) -> Result<Vec<MessageKey>> {
-        let Sender { federation, account, ref device_key, incarnation, now, .. } = *self.sender;
+        let Sender { account, ref device_key, .. } = *self.sender;
         let (content_key, is_silent) = (rand::random(), self.has_silent_attributes());
         let body = chain.map_or(BodyKind::Shared, |chain| chain.wrap_key(&content_key));
         let label = encrypt_label(&content_key, group_label);
@@ -331,7 +332,40 @@ impl<'a> Sealer<'a> {
         for Delivery { account, devices, .. } in deliveries {
             ciphertexts.push((*account, self.encode_payload(*account, devices, &body)?));
         }
-        let ((shared, uploads), mut keys) = (split_ciphertexts(&ciphertexts), Vec::new());
+        self.store_uploads(deliveries, &ciphertexts)
+    }
+
+    /// Encrypts a notice about a group's members once for all `deliveries`, and returns the key of each.
+    pub fn encrypt_group_notice(
+        &mut self,
+        deliveries: &[Delivery],
+        plaintext: &[u8],
+        is_silent: bool,
+    ) -> Result<Vec<MessageKey>> {
+        let sender = Peer { account: self.sender.account, device: self.sender.device_key.to_id() };
+        let keys = BoxKeys::generate();
+        self.add_extension(Extension::GroupNotice(
+            keys.encrypt_content(&encode_notice_context(sender), plaintext),
+        ));
+        let content = encode(&Notice::EMPTY).into();
+        let mut body = self.take_body(Purpose::Notice.into(), rand::random(), content, is_silent);
+        let mut ciphertexts = Vec::new();
+        for Delivery { account, devices, .. } in deliveries {
+            body.extensions
+                .push(Extension::GroupNoticeKeys(keys.create_empty_box(devices)).to_wrapped_key());
+            ciphertexts.push((*account, self.encode_payload(*account, &[], &body)?));
+            body.extensions.pop();
+        }
+        self.store_uploads(deliveries, &ciphertexts)
+    }
+
+    fn store_uploads(
+        &mut self,
+        deliveries: &[Delivery],
+        ciphertexts: &[(AccountId, Vec<u8>)],
+    ) -> Result<Vec<MessageKey>> {
+        let Sender { federation, account, ref device_key, incarnation, now, .. } = *self.sender;
+        let ((shared, uploads), mut keys) = (split_ciphertexts(ciphertexts), Vec::new());
         for copies in uploads {
             let first_key = MessageKey::generate_range_after(self.last_key, now, copies.len());
             let deliveries = &deliveries[keys.len()..][..copies.len()];

@@ -2,32 +2,31 @@
 //!
 //! This follows the other rows of a batch, so that each member's rows keep their order.
 
-use std::collections::{BTreeMap, HashMap, HashSet};
+use std::collections::{BTreeMap, HashSet};
 
 use rusqlite::Connection;
-use vireo_protocol::{AccountId, ApiError, Cursor, Device, ErrorCode, FlowId, MessageKey, encode};
+use vireo_protocol::{AccountId, ApiError, Cursor, ErrorCode, MessageKey};
 
 use super::budget::compute_cost;
 use super::causal_order::find_preceding_key;
+use super::group_notices::NoticeBatch;
 use super::key_state::KeyState;
 use super::sealing::Batch;
 use super::transaction::Output;
 use crate::copies::copy_to_other_devices;
 use crate::crypto::chains::OutboundChain;
-use crate::crypto::sealed_box::seal_box;
 use crate::crypto::sealer::{Delivery, Sender, load_flow_key};
 use crate::group_id::ADDRESS_PREFIX;
 use crate::groups::Groups;
 use crate::groups::exchange::GroupState;
 use crate::message_id::HeaderId;
-use crate::payload::Extension;
 use crate::payload::notice::Notice;
 use crate::peer::Recipient;
 use crate::profile::attributes::load_attributes;
 use crate::profile::deliveries::{GroupMessage, load_audience_version, store_audience_version};
 use crate::profile::groups::{GroupSummary, Member, list_audience};
 use crate::profile::history::load_cursor;
-use crate::profile::outbox::{self as table, ALL_ADDRESSEES, GroupJob, Job, QueuedRow};
+use crate::profile::outbox::{self as table, ALL_ADDRESSEES, Job, QueuedRow};
 use crate::profile::parent_rows::insert_parent_row;
 use crate::profile::properties::{DetectedRestore, Property};
 use crate::profile::sent::raise_status;
@@ -51,7 +50,7 @@ pub(super) struct GroupBatch {
     waiting: HashSet<AccountId>,
     /// For each message, the deliveries that are the first queued row of their member.
     deliveries: BTreeMap<HeaderId, Vec<(AccountId, QueuedRow)>>,
-    states: HashMap<GroupId, Option<GroupState>>,
+    pub notices: NoticeBatch,
     /// The message whose label the next envelope has.
     pub labelled_message: Option<GroupMessage>,
 }
@@ -61,7 +60,7 @@ impl GroupBatch {
         Self {
             waiting,
             deliveries: BTreeMap::new(),
-            states: HashMap::new(),
+            notices: NoticeBatch::default(),
             labelled_message: None,
         }
     }
@@ -85,7 +84,6 @@ impl Batch<'_> {
     pub fn prepare_group_row(
         &mut self,
         recipient: AccountId,
-        devices: &[Device],
         mut row: QueuedRow,
         cost: &mut usize,
     ) -> Result<Option<QueuedRow>> {
@@ -93,27 +91,6 @@ impl Batch<'_> {
         let id = match &row.job {
             None if row.is_delivery => row.message_id,
             Some(Job::Resend { original, .. }) => original.id,
-            Some(Job::Group(group, job)) => {
-                let groups = self.to_groups();
-                let Some(plaintext) =
-                    groups.encode_job(&mut self.groups.states, recipient, *group, job)?
-                else {
-                    return table::cancel_row(database, row.id).map(|()| None);
-                };
-                *cost += plaintext.len();
-                let flow =
-                    FlowId { sender: groups.own.account, device: groups.own.device, recipient };
-                self.sealer.add_extension(Extension::GroupNotice(seal_box(
-                    devices,
-                    &encode(&flow),
-                    &plaintext,
-                )));
-                // An envelope with this extension is not silent.
-                if matches!(job, GroupJob::Records { is_invitation: true, .. }) {
-                    self.sealer.add_extension(Extension::Notice(Notice::EMPTY));
-                }
-                return Ok(Some(QueuedRow { content: encode(&Notice::EMPTY), ..row }));
-            }
             _ => return Ok(Some(row)),
         };
         let message = GroupMessage::load_by_delivery(database, recipient, id)?;
@@ -152,6 +129,7 @@ impl Batch<'_> {
         if self.keys.is_checking_for_gap {
             return Ok(());
         }
+        free_bytes = self.seal_notices(free_bytes, output)?;
         for group in std::mem::take(&mut groups) {
             groups.extend(self.check_audience(group, output)?.then_some(group));
         }
@@ -403,10 +381,7 @@ impl Batch<'_> {
                 self.anchor,
                 sender.incarnation,
             )?;
-            record_recipient(database, account, sender.now)?;
-            if let Some(next) = table::load_queued_row(database, account, row_id)? {
-                output.has_sealable_rows |= !self.defer_shared_delivery(account, &next);
-            }
+            self.defer_next_row(account, row_id, output)?;
         }
         if self.may_have_forgotten(message.outbox_id)? {
             let sql =
@@ -414,6 +389,19 @@ impl Batch<'_> {
             database.execute_cached(sql, [message.sent_id])?;
         }
         Ok(keys.len() * compute_cost(&content))
+    }
+
+    /// Follows the sealing of the row `id` for `account`.
+    pub fn defer_next_row(
+        &mut self,
+        account: AccountId,
+        id: table::RowId,
+        output: &mut Output,
+    ) -> Result<()> {
+        if let Some(next) = table::load_queued_row(self.database, account, id)? {
+            output.has_sealable_rows |= !self.defer_shared_delivery(account, &next);
+        }
+        record_recipient(self.database, account, self.sender.now)
     }
 
     /// Returns the chain of `group`, and starts one if it has none. Another run's chain is replaced once fewer than
@@ -466,7 +454,7 @@ impl Batch<'_> {
 }
 
 impl<'a> Batch<'a> {
-    fn to_groups(&self) -> Groups<'a> {
+    pub fn to_groups(&self) -> Groups<'a> {
         let Sender { federation, account, ref device_key, now, .. } = *self.sender;
         Groups {
             database: self.database,

@@ -47,6 +47,22 @@ fn members_with_the_chain_share_one_upload_with_8_bytes_each() {
 }
 
 #[test]
+fn invitations_to_a_full_group_share_their_records() {
+    let mut network = Network::new(&[]);
+    let invited = [BOB, CAROL, MALLORY].map(|index| network.get_account(index));
+    let accounts = (0..996).map(|_| AccountId(rand::random())).chain(invited).collect();
+    network.uploads.clear();
+    network.change_group(ALICE, Operation::Add(accounts));
+    let has_invitations =
+        |upload: &&SubmitMany| upload.copies.iter().any(|copy| invited.contains(&copy.recipient));
+    let [upload] = Vec::from_iter(network.uploads.iter().filter(has_invitations))[..] else {
+        panic!("expected one upload")
+    };
+    assert!(upload.copies.len() == 3 && upload.copies.iter().all(|copy| copy.part.len() < 128));
+    assert_eq!([BOB, CAROL, MALLORY].map(|index| network.count_members(index)), [1000; 3]);
+}
+
+#[test]
 fn removed_member_cannot_decrypt_the_envelopes_of_others() {
     let mut network = Network::new(&[BOB, CAROL, MALLORY]);
     network.send_text(BOB, "brings the chain");

@@ -9,6 +9,7 @@ mod device_selection;
 mod expiry_check;
 mod future_keys;
 mod gap_check;
+mod group_notices;
 mod group_sealing;
 #[cfg(test)]
 mod group_tests;

@@ -266,8 +266,16 @@ impl Batch<'_> {
             }
             let is_first_row = last_id == 0;
             last_id = row.id;
+            if let Some(Job::Group(group, job)) = &row.job {
+                let Some(notice_cost) = self.add_notice((row.id, account), devices, *group, job)?
+                else {
+                    break;
+                };
+                cost += notice_cost;
+                continue;
+            }
             cost += self.compute_row_cost(account, row.content.len());
-            let Some(row) = self.prepare_group_row(account, &devices, row, &mut cost)? else {
+            let Some(row) = self.prepare_group_row(account, row, &mut cost)? else {
                 continue;
             };
             if is_first_row {
@@ -391,7 +399,7 @@ impl Batch<'_> {
                 row.content = self.sealer.encode_notice(&notice);
                 Purpose::Notice.into()
             }
-            Some(Job::Group(..)) => Purpose::Notice.into(),
+            Some(Job::Group(..)) => unreachable!("`add_notice` seals these rows"),
         };
         let mut is_deleted = self.deleted_rows.contains_row(row_id, row.job.as_ref());
         self.has_erased |= is_deleted;

@@ -74,11 +74,14 @@ impl Context {
             if page.is_empty() {
                 return Ok(());
             }
-            let results = join_all(page.iter().map(async |&(_, key)| match is_due(key) {
-                true => self.session.get_status(key).await,
-                false => Ok(MessageStatus::Pending),
-            }))
-            .await;
+            // The deliveries of a message to a group have consecutive keys.
+            let keys = Vec::from_iter(page.iter().map(|(_, key)| *key));
+            let ranges = keys.chunk_by(|key, next| key.add_offset(1) == *next);
+            let results = join_all(ranges.map(async |keys| match is_due(keys[0]) {
+                true => self.session.get_statuses(keys).await,
+                false => vec![Ok(MessageStatus::Pending); keys.len()],
+            }));
+            let results = results.await.concat();
             let mut dropped_keys = Vec::new();
             for ((recipient, key), result) in page.into_iter().zip(results) {
                 after = (recipient, key);

@@ -129,10 +129,15 @@ impl Payload {
     }
 
     pub fn decode_group_notice(&self) -> Option<SealedBox> {
-        self.iter_extensions().find_map(|extension| match extension {
-            Extension::GroupNotice(sealed) => Some(sealed),
-            _ => None,
-        })
+        let (mut keys, mut content) = (None, None);
+        for extension in self.iter_extensions() {
+            match extension {
+                Extension::GroupNoticeKeys(sealed) => keys = Some(sealed),
+                Extension::GroupNotice(ciphertext) => content = Some(ciphertext),
+                _ => {}
+            }
+        }
+        Some(SealedBox { ciphertext: content?, ..keys? })
     }
 
     pub fn decode_address_notice(&self) -> Option<SealedBox> {
@@ -211,8 +216,10 @@ pub(crate) enum Extension {
     CopiedAttributes(Vec<(HeaderId, Attributes)>),
     /// Makes a [`Purpose::Message`] one to a group.
     Group(GroupHeader),
-    /// An encrypted notice about a group's members, beside [`Notice::EMPTY`].
-    GroupNotice(SealedBox),
+    /// An encrypted notice about a group's members, beside [`Notice::EMPTY`]. Their envelopes share it.
+    GroupNotice(Blob),
+    /// The rest of that notice's box, for the recipient's devices.
+    GroupNoticeKeys(SealedBox),
     /// An encrypted [`notice::AddressNotice`].
     Addresses(SealedBox),
 }

@@ -13,3 +13,10 @@ CREATE INDEX migrated_flows_peer ON migrated_flows (peer);
 
 -- What remains of each row of `received` after a year.
 CREATE TABLE received_digests (digest INTEGER PRIMARY KEY);
+-- The messages for which the history has the failure `undeliverable`.
+CREATE TABLE undeliverable_messages (
+    sender BLOB NOT NULL,
+    message_id BLOB NOT NULL,
+    reported_at INTEGER NOT NULL,
+    PRIMARY KEY (sender, message_id)
+) WITHOUT ROWID;

@@ -1,10 +1,10 @@
 //! Shows the messages of a group's members, and applies the notices about its members.
 
 use bytes::Bytes;
-use vireo_protocol::{FlowId, MessageKey, encode};
+use vireo_protocol::MessageKey;
 
 use super::EntryReader;
-use crate::crypto::chains::{is_chain_exposed, store_inbound_chain};
+use crate::crypto::chains::{encode_notice_context, is_chain_exposed, store_inbound_chain};
 use crate::crypto::opener::{OpenError, create_unreadable_error};
 use crate::crypto::sealed_box::open_box;
 use crate::groups::Groups;
@@ -71,11 +71,9 @@ impl<'a> EntryReader<'a> {
         sealed: &SealedBox,
         reading: Reading,
     ) -> Result<EntryKind, OpenError> {
-        let flow =
-            FlowId { sender: peer.account, device: peer.device, recipient: self.recipient.account };
         // A device that the sender's list lacks learns of the change from the next message.
         let Some(plaintext) =
-            open_box(self.database, self.recipient.device, &encode(&flow), sealed)?
+            open_box(self.database, self.recipient.device, &encode_notice_context(peer), sealed)?
         else {
             return Ok(EntryKind::Control);
         };

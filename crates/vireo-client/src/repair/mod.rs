@@ -53,6 +53,8 @@ pub(crate) fn delete_obsolete_rows(database: &Connection, read_through: Timestam
     database.execute_cached(sql, [(read_through - quota::TOTAL_PERIOD).0])?;
     let sql = "DELETE FROM offered_messages WHERE offered_at < ?";
     database.execute_cached(sql, [(read_through - MAX_RESEND_AGE).0])?;
+    let sql = "DELETE FROM undeliverable_messages WHERE reported_at < ?";
+    database.execute_cached(sql, [(read_through - RECEIPT_RETENTION).0])?;
     let oldest_key = MessageKey::new(read_through - RECEIPT_RETENTION, [0; 10]);
     for sql in [
         "DELETE FROM read_ranges WHERE last_key < ?",

@@ -201,6 +201,13 @@ impl Repairs<'_> {
             | RepairFailure::Undeliverable => self.delete_offered_messages(repair.sender)?,
             _ => self.advance_offer_window(repair.sender)?,
         }
+        // A block also refuses the report to the sender, which therefore offers the message again.
+        let sql = "INSERT OR IGNORE INTO undeliverable_messages VALUES (?, ?, ?)";
+        if reason == RepairFailure::Undeliverable
+            && self.database.execute_cached(sql, (sender.0, id.0, self.now.0))? == 0
+        {
+            return Ok(EntryKind::Control);
+        }
         let (recipient, key) = (self.own.account, repair.original.key);
         Ok(EntryKind::RepairFailed { sender, recipient, key, reason })
     }

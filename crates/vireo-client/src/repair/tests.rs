@@ -469,3 +469,16 @@ fn message_of_an_outbox_that_is_restored_after_a_year_is_shown_once() {
     assert_eq!([0, 365].map(is_shown_after), [true, false]);
     assert!(!is_shown_after(366), "the recipient has forgotten the message id");
 }
+
+#[test]
+fn message_that_is_offered_twice_is_reported_as_undeliverable_once() {
+    let fixture = Fixture::new();
+    let (repairs, sender) = (fixture.to_repairs(Duration::ZERO), fixture.addressee);
+    let original = Original { id: HeaderId::generate(), key: MessageKey::new(START_TIME, [0; 10]) };
+    let is_reported = [(); 2].map(|()| {
+        repairs.answer_offer(sender, &[repairs.own.device], &[original]).unwrap();
+        let entry = repairs.fail_repair(sender.account, original.id, RepairFailure::Undeliverable);
+        entry.unwrap() != EntryKind::Control
+    });
+    assert_eq!(is_reported, [true, false]);
+}

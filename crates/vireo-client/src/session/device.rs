@@ -294,6 +294,21 @@ impl DeviceSession {
         self.retry_call(call::get_status(key).into()).await
     }
 
+    /// Gets the status of each of the consecutive `keys`, in one request unless the home has protocol version 3.
+    pub(crate) async fn get_statuses(&self, keys: &[MessageKey]) -> Vec<Result<MessageStatus>> {
+        if let ([first_key, _, ..], Ok(key_count)) = (keys, keys.len().try_into())
+            && let Ok(statuses) =
+                self.retry_call(call::get_statuses(*first_key, key_count).into()).await
+            && statuses.len() == keys.len()
+        {
+            let create_error = |code| {
+                vireo_protocol::ApiError::new(code, "the home has no status for the key").into()
+            };
+            return statuses.into_iter().map(|result| result.map_err(create_error)).collect();
+        }
+        futures_util::future::join_all(keys.iter().map(|key| self.get_status(*key))).await
+    }
+
     /// Reads one page of the timeline.
     pub async fn read_timeline(&self, read: ReadTimeline) -> Result<TimelinePage> {
         self.retry_call(call::read_timeline(read).into()).await

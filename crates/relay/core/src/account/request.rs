@@ -66,6 +66,14 @@ pub(crate) fn handle_request(
             AccountRequest::GetStatus(key) => {
                 account.get_message_status(key).map(AccountResponse::Status)
             }
+            AccountRequest::GetStatuses { first_key, key_count } => {
+                let mut statuses = Vec::new();
+                for key in (0..key_count.into()).map(|index| first_key.add_offset(index)) {
+                    let result = separate_refusal(account.get_message_status(key))?;
+                    statuses.push(result.map_err(|error| error.code));
+                }
+                Ok(AccountResponse::Statuses(statuses))
+            }
             AccountRequest::HideHistory => account.hide_history(),
             AccountRequest::GetHighestKey => {
                 Ok(AccountResponse::HighestKey(account.header.highest_key))

@@ -394,6 +394,9 @@ fn estimate_response_bytes(request: &Request) -> usize {
         // Less, so that a sender can query the members of a group concurrently.
         Request::GetKeys(_) | Request::GetRelay(_) | Request::GetFleet => 16 * 1024,
         Request::ForwardToDirectory(_) => MAX_FRAME_BYTES,
+        Request::Account(AccountRequest::GetBlockChanges | AccountRequest::GetStatuses { .. }) => {
+            4096
+        }
         Request::GetTagKey { .. } | Request::ClaimAddress(_) => 4096,
         Request::GetChunk(_) => CHUNK_BYTES,
         Request::Account(AccountRequest::Attachment(AttachmentRequest::List(_))) => 200 * 1024,
