@@ -38,7 +38,7 @@ impl EphemeralStream {
                     }
                 }
             };
-            tokio::spawn(async move { task_handle.run_call(|_| forward).await });
+            client::platform::task::spawn(async move { task_handle.run_call(|_| forward).await });
             Ok(())
         });
         start.await.map(|()| Self { client: handle, messages: Mutex::new(messages) })

@@ -1,8 +1,13 @@
-//! The UniFFI interface of `vireo-client`, from which the Python package is generated. It converts
-//! types and has no logic of its own.
+//! The UniFFI interface of `vireo-client`, from which the Python and TypeScript packages are
+//! generated. It converts types and has no logic of its own.
+
+#[cfg(target_family = "wasm")]
+extern crate vireo_typescript as uniffi;
 
 mod addresses;
 mod attachments;
+#[cfg(target_family = "wasm")]
+mod browser;
 mod ephemerals;
 #[cfg(all(target_os = "linux", target_pointer_width = "64"))]
 mod file_locks;
@@ -11,6 +16,7 @@ mod handle;
 mod messages;
 mod process;
 mod records;
+#[cfg(not(target_family = "wasm"))]
 mod wake_ups;
 
 use std::collections::HashMap;

@@ -3,7 +3,7 @@
 use std::sync::OnceLock;
 use std::task::Poll;
 
-use tokio_util::task::AbortOnDropHandle;
+use vireo_client::platform::task::{AbortOnDropHandle, spawn};
 
 use crate::Result;
 use crate::records::Error;
@@ -13,7 +13,7 @@ static RUNTIME_PROCESS_ID: OnceLock<u32> = OnceLock::new();
 
 /// Fails if this process was forked from one that had used the library.
 fn check_process() -> Result<()> {
-    let process_id = std::process::id();
+    let process_id = if cfg!(target_family = "wasm") { 0 } else { std::process::id() };
     let expected = *RUNTIME_PROCESS_ID.get_or_init(|| process_id);
     if process_id == expected {
         return Ok(());
@@ -40,7 +40,7 @@ pub(crate) async fn run_call<T: Send + 'static>(
     if let Poll::Ready(output) = futures_util::poll!(&mut body) {
         return Ok(output);
     }
-    let task = ProcessLocal::from(AbortOnDropHandle::new(tokio::spawn(body)));
+    let task = ProcessLocal::from(AbortOnDropHandle::new(spawn(body)));
     Ok(task.wait_for_output().await.map_err(|_| vireo_client::Error::Closed)?)
 }
 

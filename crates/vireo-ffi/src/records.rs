@@ -54,6 +54,7 @@ pub enum ExpiryReason {
 
 /// A message to send.
 #[derive(uniffi::Record)]
+#[cfg_attr(target_family = "wasm", uniffi(input))]
 pub(crate) struct Draft {
     /// An account id or a group id.
     pub recipient: String,

@@ -66,6 +66,8 @@ impl Profile {
     }
 
     async fn try_truncation(&self) -> Result<bool> {
+        // In a browser, the reader is the writer.
+        #[cfg(not(target_family = "wasm"))]
         let _reader = self.reader.clone().lock_owned().await;
         let writer = self.writer.clone().lock_owned().await;
         run_blocking(move || truncate_log(&writer)).await

@@ -11,6 +11,7 @@ pub(crate) mod deliveries;
 pub(crate) mod device_lists;
 pub(crate) mod dropped_outcomes;
 mod erasure;
+#[cfg_attr(target_family = "wasm", path = "browser_files.rs")]
 mod files;
 #[cfg(test)]
 mod format_3_tests;
@@ -67,22 +68,7 @@ impl Profile {
     pub async fn open(directory: &Path, may_create: bool) -> Result<Self> {
         let directory = directory.to_owned();
         run_blocking(move || {
-            let path = directory.join(DATABASE_FILE_NAME);
-            if !may_create && !path.exists() {
-                return Err(Error::NoAccount(directory));
-            }
-            let _lock = files::create_and_lock_files(&directory, &path).map_err(|error| {
-                Error::Profile(format!("cannot open profile {directory:?}: {error}"))
-            })?;
-            let writer = open_connection(&path)?;
-            erasure::rebuild_vacuumed_copy(&writer, &path)?;
-            initialize_schema(&writer, &path)?;
-            erasure::enable_shrinking(&writer, &path)?;
-            erasure::finish_deferred_truncation(&writer)?;
-            // The cache holds one batch of the outbox.
-            writer.execute_batch("PRAGMA cache_size = -16384")?;
-            let reader = Arc::new(Mutex::new(open_connection(&path)?));
-            let writer = Arc::new(Mutex::new(writer));
+            let [reader, writer] = open_database(&directory, may_create)?;
             Ok(Self {
                 directory,
                 writer,
@@ -142,9 +128,43 @@ async fn run_transaction<T: Send + 'static>(
     .await
 }
 
+/// Returns the reader and the writer.
+#[cfg(not(target_family = "wasm"))]
+fn open_database(directory: &Path, may_create: bool) -> Result<[Arc<Mutex<Connection>>; 2]> {
+    let path = directory.join(DATABASE_FILE_NAME);
+    if !may_create && !path.exists() {
+        return Err(Error::NoAccount(directory.to_owned()));
+    }
+    let _lock = files::create_and_lock_files(directory, &path)
+        .map_err(|error| Error::Profile(format!("cannot open profile {directory:?}: {error}")))?;
+    let writer = open_writer(&path)?;
+    Ok([open_connection(&path)?, writer].map(|connection| Arc::new(Mutex::new(connection))))
+}
+
+/// Returns one connection as the reader and the writer. A missing profile is created empty.
+#[cfg(target_family = "wasm")]
+fn open_database(directory: &Path, _: bool) -> Result<[Arc<Mutex<Connection>>; 2]> {
+    let path = directory.join(DATABASE_FILE_NAME);
+    let connection = files::get_connection(&path, || open_writer(&path))?;
+    Ok([connection.clone(), connection])
+}
+
+fn open_writer(path: &Path) -> Result<Connection> {
+    let writer = open_connection(path)?;
+    erasure::rebuild_vacuumed_copy(&writer, path)?;
+    initialize_schema(&writer, path)?;
+    erasure::enable_shrinking(&writer, path)?;
+    erasure::finish_deferred_truncation(&writer)?;
+    // The cache holds one batch of the outbox.
+    writer.execute_batch("PRAGMA cache_size = -16384")?;
+    Ok(writer)
+}
+
 fn open_connection(path: &Path) -> Result<Connection> {
     let connection = Connection::open(path)?;
     connection.busy_timeout(BUSY_TIMEOUT)?;
+    #[cfg(target_family = "wasm")]
+    connection.execute_batch("PRAGMA locking_mode = EXCLUSIVE")?;
     connection.set_prepared_statement_cache_capacity(MAX_CACHED_STATEMENTS);
     // Otherwise SQLite compiles some cached statements again for each new parameter value.
     connection.set_db_config(DbConfig::SQLITE_DBCONFIG_ENABLE_QPSG, true)?;

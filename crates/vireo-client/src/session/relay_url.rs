@@ -3,7 +3,7 @@
 use std::fmt;
 use std::str::FromStr;
 
-use tokio_tungstenite::tungstenite::http::Uri;
+use http::Uri;
 use vireo_protocol::RelayId;
 
 use crate::Error;
@@ -23,6 +23,7 @@ impl RelayUrl {
         self.host.trim_matches(['[', ']'])
     }
 
+    #[cfg(not(target_family = "wasm"))]
     pub(super) fn to_address(&self) -> String {
         format!("{}:{}", self.host, self.port)
     }

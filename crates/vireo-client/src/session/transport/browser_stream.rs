@@ -35,8 +35,19 @@ pub(in crate::session) async fn open_stream(
     stall_timeout: Duration,
     _: Urgency,
 ) -> io::Result<OpenedStream> {
+    let (socket_url, host) = (url.to_socket_url(), url.host_name());
+    // A browser refuses the self-signed certificates of `vireo dev`, whose relays also accept plaintext.
+    if (host == "localhost" || host.parse().is_ok_and(|address: IpAddr| address.is_loopback()))
+        && let Ok(opened) = open_url(&socket_url.replacen("wss", "ws", 1), stall_timeout).await
+    {
+        return Ok(opened);
+    }
+    open_url(&socket_url, stall_timeout).await
+}
+
+async fn open_url(socket_url: &str, stall_timeout: Duration) -> io::Result<OpenedStream> {
     let requested_at = BootInstant::now();
-    let mut stream = Stream::connect(url)?;
+    let mut stream = Stream::connect(socket_url)?;
     let has_opened = timeout(stall_timeout, stream.frames.recv()).await;
     match has_opened.map_err(|_| create_stall_error(stall_timeout))?.flatten() {
         Some(_) => Ok(OpenedStream { stream, connect_time: requested_at.elapsed(), requested_at }),
@@ -56,8 +67,8 @@ pub(in crate::session) async fn probe_path(
 
 impl Stream {
     /// The first item of `frames` is empty, and reports that the connection is open.
-    fn connect(url: &RelayUrl) -> io::Result<Self> {
-        let socket = WebSocket::new(&url.to_socket_url())
+    fn connect(socket_url: &str) -> io::Result<Self> {
+        let socket = WebSocket::new(socket_url)
             .map_err(|error| io::Error::other(format!("the browser refused it: {error:?}")))?;
         socket.set_binary_type(BinaryType::Arraybuffer);
         let (sender, frames) = mpsc::unbounded_channel();

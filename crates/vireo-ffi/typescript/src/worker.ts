@@ -1,0 +1,20 @@
+/** The worker of one connection. It waits to become the leader of the profile that its name gives. */
+
+import initialize, { installStorage } from "./generated/vireo_ffi.js";
+import { Leader } from "./leader.js";
+import { getNames } from "./messages.js";
+import { retryUntilReleased } from "./storage.js";
+
+const profile = self.name;
+const names = getNames(profile);
+
+async function leadProfile(): Promise<never> {
+  await initialize();
+  await retryUntilReleased(() => installStorage(names.directory));
+  new Leader(profile).start();
+  // The lock is held until the worker ends.
+  return new Promise(() => {});
+}
+
+// The connection replaces its worker after an error, as it does after a panic.
+navigator.locks.request(names.leaderLock, leadProfile).catch(reportError);
