@@ -14,6 +14,7 @@ use serde_json::{Value, json};
 use vireo_cluster::{Cluster, ClusterSpec, FleetSpec, Node};
 use vireo_protocol::SecretKey;
 
+use crate::dev_web::{WebArguments, WebServer};
 use crate::directory::Administrator;
 use crate::{error::CodedError, output::Output, signals::create_shutdown_token};
 
@@ -35,6 +36,8 @@ pub(crate) struct Arguments {
     rate_limits: bool,
     #[command(flatten)]
     settings: Settings,
+    #[command(flatten)]
+    web: WebArguments,
 }
 
 /// The options that cannot change when a federation is resumed.
@@ -55,12 +58,13 @@ struct Settings {
 }
 
 pub(crate) async fn run_command(arguments: Arguments, output: Output) -> Result<()> {
-    let Arguments { data_directory, takeover_delay, lease_duration, rate_limits, settings } =
+    let Arguments { data_directory, takeover_delay, lease_duration, rate_limits, settings, web } =
         arguments;
     let shutdown = create_shutdown_token()?;
     let _lock = lock_directory(&data_directory)?;
     let description_path = data_directory.join("cluster.json");
     remove_description(&description_path)?;
+    let web_server = WebServer::bind(web).await?;
 
     let mut spec =
         ClusterSpec::new(std::env::current_exe()?, &data_directory, settings.relay_count.into());
@@ -79,14 +83,17 @@ pub(crate) async fn run_command(arguments: Arguments, output: Output) -> Result<
         // For a node that the user restarts by hand.
         let peers = BTreeMap::from([("allow_same_machine_mirror", true)]);
         relay.config_overrides.insert("peers".into(), peers.into());
+        let api = BTreeMap::from([("allow_loopback_plaintext", true)]);
+        relay.config_overrides.insert("api".into(), api.into());
     }
     spec.fleet = settings.fleet_machine_count.map(|count| FleetSpec {
         config_overrides: toml::toml! { relay.rate_limits.enabled = rate_limits },
         ..FleetSpec::new(count.into())
     });
     let cluster = Cluster::create(&spec)?;
-    let result =
-        shutdown.run_until_cancelled(supervise_cluster(&cluster, &description_path, output)).await;
+    let result = shutdown
+        .run_until_cancelled(supervise_cluster(&cluster, &description_path, web_server, output))
+        .await;
     cluster.stop().await?;
     remove_description(&description_path)?;
     result.unwrap_or(Ok(()))
@@ -96,6 +103,7 @@ pub(crate) async fn run_command(arguments: Arguments, output: Output) -> Result<
 async fn supervise_cluster(
     cluster: &Cluster,
     description_path: &Path,
+    web_server: Option<WebServer>,
     output: Output,
 ) -> Result<()> {
     cluster.start().await?;
@@ -107,7 +115,15 @@ async fn supervise_cluster(
     let administrator = Administrator::new(&cluster.directory_nodes()[0].config_path, output)?;
     administrator.assign_domains(choose_domain).await?;
     drop(administrator);
-    let description = describe_cluster(cluster)?;
+    let mut description = describe_cluster(cluster)?;
+    let web_line = web_server.as_ref().map(|server| format!("web      {}", server.url));
+    let _web_task = web_server.map(|server| {
+        description["web_url"] = server.url.clone().into();
+        let relays = cluster.relays().iter().enumerate().map(|(index, relay)| {
+            json!({ "id": relay.id, "url": relay.url, "domain": format_domain(index) })
+        });
+        server.start(relays.collect())
+    });
     vireo_cluster::replace_file(description_path, format!("{description:#}\n"))?;
     let relays = cluster.relays().iter().enumerate();
     let lines: Vec<_> = relays
@@ -119,6 +135,7 @@ async fn supervise_cluster(
                 .fleet()
                 .map(|fleet| format!("fleet    {}  {}", fleet.url, fleet.config_path.display())),
         )
+        .chain(web_line)
         .collect();
     output.print_result(&description, lines.join("\n"))?;
     output.print_note(format_args!(

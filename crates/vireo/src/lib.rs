@@ -2,6 +2,7 @@
 
 mod demo;
 mod dev;
+mod dev_web;
 mod directory;
 pub mod error;
 mod fleet;

@@ -88,7 +88,9 @@ export class Connection {
     const worker = new Worker(new URL("./worker.js", import.meta.url), { type: "module", name: this.profile });
     worker.onerror = ({ message = "its script cannot be loaded" }) => {
       // The worker may have been the leader. The next call starts another, and asks who leads.
-      this.#stopWorker(new VireoError("worker_failed", `the worker of profile "${this.profile}" has failed: ${message}`));
+      this.#stopWorker(
+        new VireoError("worker_failed", `the worker of profile "${this.profile}" has failed: ${message}`),
+      );
       this.#leaderId = undefined;
     };
     this.#requests.postMessage({ type: "discover" });
@@ -110,7 +112,10 @@ export class Connection {
 
   #transmitCall(callId: number, pending: PendingCall): void {
     if (!this.#leaderId) return;
-    if ((pending.leaderId && !pending.isRepeatable) || (pending.requiredLeaderId ?? this.#leaderId) !== this.#leaderId) {
+    if (
+      (pending.leaderId && !pending.isRepeatable) ||
+      (pending.requiredLeaderId ?? this.#leaderId) !== this.#leaderId
+    ) {
       const detail = "the tab that ran the profile has ended; the call may have taken effect";
       pending.settle({ error: new VireoError("interrupted", detail) });
       return;

@@ -54,7 +54,11 @@ export class Leader {
     const known = this.#connections.get(id);
     if (known) return known;
     const name = this.#names.getConnectionName(id);
-    const connection: ConnectionState = { responses: new BroadcastChannel(name), calls: new Map(), objectIds: new Set() };
+    const connection: ConnectionState = {
+      responses: new BroadcastChannel(name),
+      calls: new Map(),
+      objectIds: new Set(),
+    };
     this.#connections.set(id, connection);
     void navigator.locks.request(name, () => {
       this.#connections.delete(id);
@@ -134,5 +138,7 @@ function isReference(value: unknown): value is ObjectReference {
 
 function listMethodNames(objectType: string): string[] {
   const prefix = `${objectType}_`;
-  return [...exportedFunctions.keys()].filter((name) => name.startsWith(prefix)).map((name) => name.slice(prefix.length));
+  return [...exportedFunctions.keys()]
+    .filter((name) => name.startsWith(prefix))
+    .map((name) => name.slice(prefix.length));
 }

@@ -8,7 +8,8 @@ import type { RemoteObject } from "./messages.js";
 type Method = (...values: unknown[]) => Promise<unknown>;
 
 /** Calls that change nothing, or that have the same effect when they are repeated at once. */
-const REPEATABLE_METHOD = /^(get|is|list|read|open|resolve|discover|export|download|waitFor|synchronize|refresh|retry|finish)/;
+const REPEATABLE_METHOD =
+  /^(get|is|list|read|open|resolve|discover|export|download|waitFor|synchronize|refresh|retry|finish)/;
 
 const finalizers = new FinalizationRegistry<() => void>((release) => release());
 
@@ -97,7 +98,12 @@ function createObject(connection: Connection, initial: RemoteObject, reopen?: ()
   return object;
 }
 
-function callObject(connection: Connection, remote: RemoteObject, name: string, values: unknown[]): Promise<CallResult> {
+function callObject(
+  connection: Connection,
+  remote: RemoteObject,
+  name: string,
+  values: unknown[],
+): Promise<CallResult> {
   const [copiedValues, signal] = separateSignal(values);
   const call = { functionName: `${remote.objectType}_${name}`, objectId: remote.objectId, arguments: copiedValues };
   return connection.sendCall(call, { signal, isRepeatable: false, requiredLeaderId: remote.leaderId });

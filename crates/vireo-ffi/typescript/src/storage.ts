@@ -5,6 +5,7 @@ import { getNames } from "./messages.js";
 
 const RELEASE_TIMEOUT_MS = 10_000;
 const RETRY_INTERVAL_MS = 50;
+const CHECK_INTERVAL_MS = 1000;
 
 /** Deletes a profile with its keys and messages, if it exists. Fails with `in_use` while any tab has it open. */
 export async function deleteProfile(profile: string): Promise<void> {
@@ -31,7 +32,25 @@ export async function retryUntilReleased(attempt: () => Promise<void>): Promise<
       return await attempt();
     } catch (error) {
       if (performance.now() > deadline) throw error;
-      await new Promise((resolve) => setTimeout(resolve, RETRY_INTERVAL_MS));
+      await sleep(RETRY_INTERVAL_MS);
     }
   }
+}
+
+/**
+ * Fails once `directory` is gone. Chromium still accepts writes to its open files, so the client would
+ * acknowledge messages that it has not stored.
+ */
+export async function watchStorage(directory: string): Promise<never> {
+  for (;;) {
+    await sleep(CHECK_INTERVAL_MS);
+    const root = await navigator.storage.getDirectory();
+    await root.getDirectoryHandle(directory).catch((error) => {
+      throw new Error(`its storage has been cleared: ${error}`);
+    });
+  }
+}
+
+function sleep(durationMs: number): Promise<void> {
+  return new Promise((resolve) => setTimeout(resolve, durationMs));
 }

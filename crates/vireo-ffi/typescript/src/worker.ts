@@ -3,7 +3,7 @@
 import initialize, { installStorage } from "./generated/vireo_ffi.js";
 import { Leader } from "./leader.js";
 import { getNames } from "./messages.js";
-import { retryUntilReleased } from "./storage.js";
+import { retryUntilReleased, watchStorage } from "./storage.js";
 
 const profile = self.name;
 const names = getNames(profile);
@@ -13,8 +13,13 @@ async function leadProfile(): Promise<never> {
   await retryUntilReleased(() => installStorage(names.directory));
   new Leader(profile).start();
   // The lock is held until the worker ends.
-  return new Promise(() => {});
+  return watchStorage(names.directory);
 }
 
-// The connection replaces its worker after an error, as it does after a panic.
-navigator.locks.request(names.leaderLock, leadProfile).catch(reportError);
+/** The connection replaces its worker after an error, as it does after a panic. */
+function reportFailure(error: unknown): void {
+  reportError(error);
+  self.close();
+}
+
+navigator.locks.request(names.leaderLock, leadProfile).catch(reportFailure);

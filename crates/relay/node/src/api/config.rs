@@ -23,6 +23,11 @@ pub struct ApiConfig {
     /// The source of the certificate.
     #[serde(default)]
     pub tls: TlsConfig,
+    /// Also serves plain HTTP to clients on loopback, because a browser refuses a self-signed
+    /// certificate. Off, because a forwarder on this machine would expose it; `vireo dev` turns it on.
+    /// See `journal/browser.md`.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub allow_loopback_plaintext: bool,
     /// Maximum number of open connections. By default, the open-file limit less a reserve for
     /// storage and peer links.
     pub max_connections: Option<NonZeroU32>,
@@ -37,7 +42,15 @@ impl ApiConfig {
     /// Creates a section with a self-signed certificate.
     pub fn new(listen: SocketAddr, url: String) -> Self {
         let (tls, max_connections, balancers, fleet_certificate) = Default::default();
-        Self { listen, url, tls, max_connections, balancers, fleet_certificate }
+        Self {
+            listen,
+            url,
+            tls,
+            allow_loopback_plaintext: false,
+            max_connections,
+            balancers,
+            fleet_certificate,
+        }
     }
 
     /// Makes the section's relative paths relative to the directory of `config_path`.

@@ -19,7 +19,7 @@ use hyper_util::rt::{TokioIo, TokioTimer};
 use hyper_util::service::TowerToHyperService;
 use rustix::process::{Resource, getrlimit};
 use rustls::server::Acceptor;
-use rustls::{HandshakeKind, ServerConfig};
+use rustls::{ContentType, HandshakeKind, ServerConfig};
 use tokio::io::AsyncWriteExt;
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
@@ -32,7 +32,7 @@ use tokio_util::either::Either;
 use tokio_util::task::AbortOnDropHandle;
 use vireo_protocol::ErrorCode;
 use vireo_transport::threads::{follow_load, follow_task};
-use vireo_transport::{Balancers, MonitoredStream, bind_tcp_listener, read_proxy_header};
+use vireo_transport::{MonitoredStream, bind_tcp_listener, read_proxy_header};
 
 use crate::api::config::ApiConfig;
 use crate::api::handshakes::HandshakeQueue;
@@ -95,7 +95,7 @@ pub(crate) async fn accept_connections(
     router: Router,
     connection_limit: usize,
     get_address_limit: impl Fn() -> Option<NonZeroU32>,
-    balancers: Balancers,
+    config: ApiConfig,
     metrics: Arc<ApiMetrics>,
 ) {
     let permits = Arc::new(Semaphore::new(connection_limit));
@@ -119,13 +119,13 @@ pub(crate) async fn accept_connections(
         let mut permit =
             ConnectionPermit { _permit: permit, prefix: None, address_counts, metrics };
         let (mut address, address_limit) = (address.ip(), get_address_limit());
-        let is_balancer = balancers.contains_address(address);
+        let is_balancer = config.balancers.contains_address(address);
         if !is_balancer && !permit.admit_address(address, address_limit) {
             continue;
         }
         let mut stream = MonitoredStream::new(stream);
         follow_task(&mut stream);
-        let (tls_config, handshakes, router) =
+        let (mut tls_config, handshakes, router) =
             (tls_config.clone(), handshakes.clone(), router.clone());
         let serve = async move {
             if is_balancer {
@@ -142,6 +142,11 @@ pub(crate) async fn accept_connections(
                 write_hold: WriteHold::default(),
                 permit: Arc::new(permit),
             };
+            if config.allow_loopback_plaintext && address.is_loopback() {
+                let mut first_byte = [0];
+                timeout(STALL_TIMEOUT, stream.get_ref().peek(&mut first_byte)).await??;
+                tls_config.take_if(|_| first_byte != [u8::from(ContentType::Handshake)]);
+            }
             serve_connection(stream, client, tls_config, &handshakes, router).await
         };
         tokio::spawn(follow_load(async move {

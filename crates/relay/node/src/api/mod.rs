@@ -85,7 +85,7 @@ pub async fn serve(options: ServerOptions, backend: Arc<dyn Backend>) -> anyhow:
         let limits = &settings.get_config().rate_limits;
         (limits.enabled && !is_proxied).then_some(limits.address_connections)
     };
-    let balancers = options.api.balancers.clone();
+    let config = options.api.clone();
     let service = Arc::new(Service::new(options, backend)?);
     tasks.spawn(wake_ups::send_wake_ups(service.clone()));
     tasks.spawn(remove_idle_rate_limits(service.clone()));
@@ -96,7 +96,7 @@ pub async fn serve(options: ServerOptions, backend: Arc<dyn Backend>) -> anyhow:
         router,
         connection_limit,
         address_limit,
-        balancers,
+        config,
         metrics,
     )
     .await;

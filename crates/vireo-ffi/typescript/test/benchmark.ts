@@ -1,0 +1,53 @@
+/** Prints the figures of docs/performance/operations.md. Set `VIREO_BINARY` to a release build. */
+
+import assert from "node:assert/strict";
+import { Testbed } from "./support.js";
+
+const MESSAGE_COUNT = 10_000;
+
+async function printDuration<T>(name: string, operation: () => Promise<T>): Promise<T> {
+  const startedAt = performance.now();
+  const result = await operation();
+  console.log(`${name}: ${Math.round(performance.now() - startedAt)} ms`);
+  return result;
+}
+
+const testbed = new Testbed();
+try {
+  await testbed.start();
+  const [home, otherRelay] = testbed.relays;
+  const peer = await testbed.createAccount("peer", otherRelay);
+  const browser = await testbed.startBrowser("benchmark");
+  const { tab, account } = await printDuration("load and sign up", () => testbed.openClient(browser, home));
+  await printDuration("first message", () => tab.evaluate((peer) => client.send(peer, "first"), peer));
+  await printDuration("100 messages, one at a time", () =>
+    tab.evaluate(async (peer) => {
+      for (let index = 0; index < 100; index++) await client.send(peer, "x".repeat(200));
+    }, peer),
+  );
+  await printDuration("1,000 messages in a batch", () =>
+    tab.evaluate((recipient) => client.sendBatch(Array(1000).fill({ recipient, content: "x".repeat(200) })), peer),
+  );
+  await tab.evaluate(() => client.close());
+  assert.equal((await testbed.readMessages("peer")).length, 1101);
+
+  const texts = Array.from({ length: MESSAGE_COUNT }, (_, index) => String(index).padEnd(200, "x"));
+  await testbed.runCommand("peer", ["send", account, "--lines", "--wait"], texts.join("\n"));
+  const received = await printDuration("open, and read 10,000 unread messages", () =>
+    tab.evaluate(async (count) => {
+      globalThis.client = await vireo.Client.open("test");
+      return (await readTexts(count)).join("\n");
+    }, MESSAGE_COUNT),
+  );
+  assert.equal(received, texts.join("\n"));
+  await tab.evaluate(() => client.close());
+  await printDuration("open, and read the last 50", () =>
+    tab.evaluate(async (peer) => {
+      globalThis.client = await vireo.Client.open("test");
+      await client.readConversation(peer);
+    }, peer),
+  );
+  await printDuration("move", () => tab.evaluate((url) => client.moveTo(url), otherRelay.url));
+} finally {
+  await testbed.stop();
+}
