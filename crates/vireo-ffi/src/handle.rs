@@ -2,8 +2,10 @@
 
 use std::sync::Arc;
 
+use futures_util::future::{BoxFuture, TryFutureExt};
 use parking_lot::Mutex;
 use tokio_util::sync::CancellationToken;
+use vireo_client::platform::erased::{Erased, TypedFuture};
 use vireo_client::{AccountId, Client, DeviceId, Error};
 
 use crate::Result;
@@ -18,6 +20,8 @@ pub(crate) struct ClientHandle {
     pub send_order: Arc<crate::addresses::SendOrder>,
     state: Arc<ProcessLocal<State>>,
 }
+
+type ErasedCall<'a> = BoxFuture<'a, Result<Erased>>;
 
 struct State {
     /// `None` once `close` has started.
@@ -40,12 +44,27 @@ impl ClientHandle {
     }
 
     /// Like [`run_call`], with a clone of the client. Fails when the client is closed.
-    pub async fn run_call<R: Send + 'static, F>(&self, body: impl FnOnce(Client) -> F) -> Result<R>
+    pub fn run_call<'a, R: Send + 'static, F>(
+        &'a self,
+        body: impl FnOnce(Client) -> F + Send + 'a,
+    ) -> TypedFuture<'a, R, crate::Error>
     where
         F: Future<Output = Result<R>> + Send + 'static,
     {
-        let (body, closed) = (body(self.get()?), self.state.get()?.closed.clone());
-        run_call(closed.run_until_cancelled_owned(body)).await?.ok_or(Error::Closed)?
+        let erase_output = |value| Box::new(value) as Erased;
+        TypedFuture::new(
+            self.start_call(Box::new(move |client| Box::pin(body(client).map_ok(erase_output)))),
+        )
+    }
+
+    fn start_call<'a>(
+        &'a self,
+        body: Box<dyn FnOnce(Client) -> ErasedCall<'static> + Send + 'a>,
+    ) -> ErasedCall<'a> {
+        Box::pin(async move {
+            let (body, closed) = (body(self.get()?), self.state.get()?.closed.clone());
+            run_call(closed.run_until_cancelled_owned(body)).await?.ok_or(Error::Closed)?
+        })
     }
 
     /// Closes the client, also if this call fails or is cancelled. A second call waits for the first.

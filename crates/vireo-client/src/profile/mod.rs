@@ -42,11 +42,13 @@ use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 use std::time::Duration;
 
+use futures_util::future::BoxFuture;
 use rusqlite::config::DbConfig;
 use rusqlite::{Connection, TransactionBehavior};
 use tokio::sync::Mutex;
 
 use self::properties::{Identity, Property};
+use crate::platform::erased::{Erased, TypedFuture};
 use crate::platform::task::spawn_blocking;
 use crate::{Error, Result};
 
@@ -81,10 +83,26 @@ impl Profile {
     }
 
     /// Runs `operation` in a transaction that is durable on return. An error rolls it back.
-    pub async fn write<T: Send + 'static>(
+    pub fn write<T: Send + 'static>(
         &self,
         operation: impl FnOnce(&Connection) -> Result<T> + Send + 'static,
-    ) -> Result<T> {
+    ) -> TypedFuture<'_, T, Error> {
+        TypedFuture::new(self.start_write(erase_output(operation)))
+    }
+
+    /// Runs `operation` on a snapshot.
+    pub fn read<T: Send + 'static>(
+        &self,
+        operation: impl FnOnce(&Connection) -> Result<T> + Send + 'static,
+    ) -> TypedFuture<'_, T, Error> {
+        TypedFuture::new(run_transaction(
+            &self.reader,
+            TransactionBehavior::Deferred,
+            erase_output(operation),
+        ))
+    }
+
+    fn start_write(&self, operation: Operation) -> BoxFuture<'_, Result<Erased>> {
         let expected = self.expected_device_seed.map(|seed| (seed, self.directory.clone()));
         let operation = move |database: &Connection| {
             if let Some((seed, directory)) = expected
@@ -94,16 +112,16 @@ impl Profile {
             }
             operation(database)
         };
-        run_transaction(&self.writer, TransactionBehavior::Immediate, operation).await
+        run_transaction(&self.writer, TransactionBehavior::Immediate, Box::new(operation))
     }
+}
 
-    /// Runs `operation` on a snapshot.
-    pub async fn read<T: Send + 'static>(
-        &self,
-        operation: impl FnOnce(&Connection) -> Result<T> + Send + 'static,
-    ) -> Result<T> {
-        run_transaction(&self.reader, TransactionBehavior::Deferred, operation).await
-    }
+type Operation = Box<dyn FnOnce(&Connection) -> Result<Erased> + Send>;
+
+fn erase_output<T: Send + 'static>(
+    operation: impl FnOnce(&Connection) -> Result<T> + Send + 'static,
+) -> Operation {
+    Box::new(|database| Ok(Box::new(operation(database)?)))
 }
 
 /// Runs `operation` on the runtime's blocking pool.
@@ -113,19 +131,21 @@ pub(crate) async fn run_blocking<T: Send + 'static>(
     spawn_blocking(operation).await.map_err(|_| Error::Closed)?
 }
 
-async fn run_transaction<T: Send + 'static>(
+fn run_transaction(
     connection: &Arc<Mutex<Connection>>,
     behavior: TransactionBehavior,
-    operation: impl FnOnce(&Connection) -> Result<T> + Send + 'static,
-) -> Result<T> {
-    let mut connection = connection.clone().lock_owned().await;
-    run_blocking(move || {
-        let transaction = connection.transaction_with_behavior(behavior)?;
-        let value = operation(&transaction)?;
-        transaction.commit()?;
-        Ok(value)
+    operation: Operation,
+) -> BoxFuture<'_, Result<Erased>> {
+    Box::pin(async move {
+        let mut connection = connection.clone().lock_owned().await;
+        run_blocking(move || {
+            let transaction = connection.transaction_with_behavior(behavior)?;
+            let value = operation(&transaction)?;
+            transaction.commit()?;
+            Ok(value)
+        })
+        .await
     })
-    .await
 }
 
 /// Returns the reader and the writer.

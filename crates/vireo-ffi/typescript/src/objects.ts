@@ -88,9 +88,10 @@ function createObject(connection: Connection, initial: RemoteObject, reopen?: ()
   const object = createMethods<object>(remote.methodNames, async (name, values) => {
     for (;;) {
       const call = callObject(connection, remote, name, values);
-      const result = await (reopen ? call.catch(ignoreInterruption) : call);
+      if (!reopen) return convertResult(connection, await call);
+      const result = await call.catch(ignoreInterruption);
       if (result) return convertResult(connection, result);
-      remote = ((await reopen?.()) as { object: RemoteObject }).object;
+      remote = ((await reopen()) as { object: RemoteObject }).object;
     }
   });
   // The callback must not reference `object`.

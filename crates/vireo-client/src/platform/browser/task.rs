@@ -5,7 +5,7 @@ use std::collections::VecDeque;
 use std::pin::Pin;
 use std::task::{Context, Poll};
 
-use futures_util::future::{AbortHandle, FutureExt, abortable};
+use futures_util::future::{AbortHandle, FutureExt, LocalBoxFuture, abortable};
 use tokio::sync::oneshot::error::{RecvError, TryRecvError};
 use tokio::sync::oneshot::{self, Receiver};
 use wasm_bindgen::prelude::*;
@@ -13,6 +13,10 @@ use web_sys::MessageChannel;
 
 /// Starts `future`, which continues if the handle is dropped.
 pub fn spawn<F: Future + 'static>(future: F) -> JoinHandle<F::Output> {
+    spawn_boxed(Box::pin(future))
+}
+
+fn spawn_boxed<T: 'static>(future: LocalBoxFuture<'static, T>) -> JoinHandle<T> {
     let (sender, output) = oneshot::channel();
     let (task, abort_handle) = abortable(async move { drop(sender.send(future.await)) });
     wasm_bindgen_futures::spawn_local(task.map(drop));

@@ -121,19 +121,29 @@ pub fn sleep_until(deadline: Instant) -> Sleep {
 }
 
 /// Awaits `future` for at most `duration`.
-pub fn timeout<F: IntoFuture>(
-    duration: Duration,
-    future: F,
-) -> impl Future<Output = Result<F::Output, Elapsed>> {
+pub fn timeout<F: IntoFuture>(duration: Duration, future: F) -> Timeout<F::IntoFuture> {
     timeout_at(Instant::now() + duration, future)
 }
 
 /// Awaits `future` at most until `deadline`.
-pub async fn timeout_at<F: IntoFuture>(deadline: Instant, future: F) -> Result<F::Output, Elapsed> {
-    tokio::select! {
-        biased;
-        output = future => Ok(output),
-        () = sleep_until(deadline) => Err(Elapsed),
+pub fn timeout_at<F: IntoFuture>(deadline: Instant, future: F) -> Timeout<F::IntoFuture> {
+    Timeout { future: Box::pin(future.into_future()), timer: sleep_until(deadline) }
+}
+
+/// See [`timeout`].
+pub struct Timeout<F> {
+    future: Pin<Box<F>>,
+    timer: Sleep,
+}
+
+impl<F: Future> Future for Timeout<F> {
+    type Output = Result<F::Output, Elapsed>;
+
+    fn poll(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<Self::Output> {
+        match self.future.as_mut().poll(context) {
+            Poll::Ready(output) => Poll::Ready(Ok(output)),
+            Poll::Pending => Pin::new(&mut self.timer).poll(context).map(|()| Err(Elapsed)),
+        }
     }
 }
 
