@@ -79,6 +79,7 @@ time; [docs/](../docs/) describes the current one.
 ## Client library
 
 - [Account state across devices and recoveries](account-state.md)
+- [The browser package](browser.md)
 - [The client's layers](client-layers.md)
 - [Client: retries, profile and speed](client.md)
 - [Order, statuses and copies of sent messages](conversations.md)

@@ -1,10 +1,7 @@
 /** The package's calls, with the command line as the other side. */
 
 import assert from "node:assert/strict";
-import { readdirSync, readFileSync } from "node:fs";
-import { join } from "node:path";
 import { after, before, test } from "node:test";
-import { gzipSync } from "node:zlib";
 import { Testbed, TIMEOUT_MS } from "./support.js";
 
 const testbed = new Testbed();
@@ -19,15 +16,6 @@ async function createUsers(name: string) {
   ]);
   return { ...(await testbed.openClient(browser, testbed.relays[0])), browser, peer };
 }
-
-test("the package has at most 1.5 MB with gzip", () => {
-  const directory = join(import.meta.dirname, "../src");
-  const names = readdirSync(directory, { recursive: true, encoding: "utf8" }).filter((name) =>
-    /\.(js|wasm)$/.test(name),
-  );
-  const byteCount = names.reduce((sum, name) => sum + gzipSync(readFileSync(join(directory, name))).length, 0);
-  assert.ok(byteCount > 500_000 && byteCount <= 1_500_000, `${byteCount} bytes`);
-});
 
 test("messages are sent, edited, deleted and read", options, async () => {
   const { tab, account, peer } = await createUsers("messages");

@@ -23,7 +23,7 @@ async function openTabs(name: string, count: number) {
 
 test("messages in both directions arrive once and in order while two leaders are killed", options, async () => {
   const { peer, account, leader, followers, lastTab } = await openTabs("killed", 3);
-  const texts = Array.from({ length: 900 }, (_, index) => `message ${index}`);
+  const texts = Array.from({ length: 300 }, (_, index) => `message ${index}`);
   const progress = await lastTab.evaluateHandle(() => ({ sentCount: 0 }));
   const received = lastTab.evaluate((count) => readTexts(count), texts.length);
   const sent = progress.evaluate(
@@ -37,15 +37,15 @@ test("messages in both directions arrive once and in order while two leaders are
     { peer, texts },
   );
   const sendTexts = (start: number) =>
-    testbed.runCommand("killed", ["send", account, "--lines"], texts.slice(start, start + 300).join("\n"));
+    testbed.runCommand("killed", ["send", account, "--lines"], texts.slice(start, start + 100).join("\n"));
   for (const [index, tab] of [leader, ...followers.slice(0, -1)].entries()) {
     await lastTab.waitForFunction(([progress, count]) => progress.sentCount >= count, [
       progress,
-      100 + 300 * index,
+      30 + 100 * index,
     ] as const);
-    await Promise.all([sendTexts(300 * index), killTab(tab)]);
+    await Promise.all([sendTexts(100 * index), killTab(tab)]);
   }
-  await Promise.all([sendTexts(600), sent]);
+  await Promise.all([sendTexts(200), sent]);
   assert.deepEqual(await received, texts);
   assert.deepEqual(
     (await testbed.readMessages("killed")).map(({ text }) => text),

@@ -10,9 +10,9 @@ use js_sys::{ArrayBuffer, Uint8Array};
 use send_wrapper::SendWrapper;
 use tokio::sync::mpsc;
 use vireo_protocol::limits::MAX_FRAME_BYTES;
-use vireo_protocol::{ClientFrame, Request, encode};
+use vireo_protocol::{ClientFrame, LEADER_HEADER, Request, encode};
 use wasm_bindgen::prelude::*;
-use web_sys::{BinaryType, Event, MessageEvent, WebSocket};
+use web_sys::{BinaryType, Event, MessageEvent, Response, WebSocket};
 
 use super::{OnFollower, OpenedStream, PING_REQUEST_ID, StreamEvent, Urgency, create_stall_error};
 use crate::platform::time::{BootInstant, timeout};
@@ -31,18 +31,55 @@ pub(in crate::session) struct Stream {
 pub(in crate::session) async fn open_stream(
     url: &RelayUrl,
     _: &SessionOptions,
-    _: OnFollower,
+    on_follower: OnFollower,
     stall_timeout: Duration,
     _: Urgency,
 ) -> io::Result<OpenedStream> {
-    let (socket_url, host) = (url.to_socket_url(), url.host_name());
-    // A browser refuses the self-signed certificates of `vireo dev`, whose relays also accept plaintext.
-    if (host == "localhost" || host.parse().is_ok_and(|address: IpAddr| address.is_loopback()))
-        && let Ok(opened) = open_url(&socket_url.replacen("wss", "ws", 1), stall_timeout).await
+    let result = open_node(url, stall_timeout).await;
+    if result.is_err()
+        && on_follower == OnFollower::Redirect
+        && let Ok(Some(leader_url)) =
+            timeout(stall_timeout, SendWrapper::new(fetch_leader_url(url))).await
     {
-        return Ok(opened);
+        return open_node(&leader_url, stall_timeout).await;
     }
-    open_url(&socket_url, stall_timeout).await
+    result
+}
+
+/// A browser refuses the self-signed certificates of `vireo dev`, whose relays also accept plaintext.
+fn list_schemes(url: &RelayUrl, plain: &'static str, secure: &'static str) -> Vec<&'static str> {
+    let host = url.host_name();
+    let is_loopback =
+        host == "localhost" || host.parse().is_ok_and(|host: IpAddr| host.is_loopback());
+    if is_loopback { vec![plain, secure] } else { vec![secure] }
+}
+
+async fn open_node(url: &RelayUrl, stall_timeout: Duration) -> io::Result<OpenedStream> {
+    let mut result = Err(io::ErrorKind::AddrNotAvailable.into());
+    for scheme in list_schemes(url, "ws", "wss") {
+        result = open_url(&url.to_socket_url().replacen("wss", scheme, 1), stall_timeout).await;
+        if !result.as_ref().is_err_and(|error| error.kind() != io::ErrorKind::TimedOut) {
+            break;
+        }
+    }
+    result
+}
+
+/// Repeats the handshake as a plain request, because only that one's response headers are readable.
+async fn fetch_leader_url(url: &RelayUrl) -> Option<RelayUrl> {
+    for scheme in list_schemes(url, "http", "https") {
+        if let Ok(response) = fetch(&url.to_socket_url().replacen("wss", scheme, 1)).await {
+            let leader_url = response.headers().get(LEADER_HEADER).ok()??;
+            return leader_url.parse().ok();
+        }
+    }
+    None
+}
+
+#[wasm_bindgen]
+extern "C" {
+    #[wasm_bindgen(catch)]
+    async fn fetch(url: &str) -> Result<Response, JsValue>;
 }
 
 async fn open_url(socket_url: &str, stall_timeout: Duration) -> io::Result<OpenedStream> {
