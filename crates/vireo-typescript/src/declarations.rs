@@ -45,7 +45,7 @@ pub(crate) fn format_type(rust_type: &Type, direction: Direction) -> String {
         ("Vec", [item]) => format!("Array<{item}>"),
         ("Option", [item]) => format!("{item} | null"),
         ("HashMap", [key, value]) => format!("Map<{key}, {value}>"),
-        ("Result", [item, ..]) => item.clone(),
+        ("Arc" | "Result", [item, ..]) => item.clone(),
         (name, _) => name.to_owned(),
     }
 }

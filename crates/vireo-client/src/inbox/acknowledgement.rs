@@ -28,6 +28,7 @@ impl Context {
 
     /// Stops waiting after `REPLY_TIMEOUT` on one connection without a slow transfer, because a home
     /// with a full timeline saves nothing until it gets an acknowledgement.
+    #[allow(clippy::useless_conversion, reason = "a browser has one type of instant")]
     pub async fn wait_for_saved_replies(&self) -> Result<()> {
         let (mut last_login, mut started_at) = (None, Instant::now());
         while self.profile.read(has_unsaved_replies).await? {

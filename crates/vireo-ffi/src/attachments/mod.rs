@@ -1,5 +1,7 @@
 //! Attachments as UniFFI types, and the calls that need no file.
 
+#[cfg(target_family = "wasm")]
+mod blobs;
 #[cfg(not(target_family = "wasm"))]
 mod files;
 
@@ -159,9 +161,10 @@ impl From<client::StoredAttachment> for StoredAttachment {
 }
 
 /// Shows how far the transfer to which it is passed has come.
-#[derive(uniffi::Object)]
+#[cfg_attr(not(target_family = "wasm"), derive(uniffi::Object))]
 pub(crate) struct Progress(watch::Sender<TransferProgress>);
 
+#[cfg(not(target_family = "wasm"))]
 #[uniffi::export]
 impl Progress {
     #[uniffi::constructor]

@@ -94,6 +94,16 @@ function handleConversationActions(client: Client, view: ChatView): void {
     refreshTabs();
   });
   handleSubmit("#composer", (readField) => sendMessage(view.selectedId, readField("text")));
+  const photoInput = getElement<HTMLInputElement>("#photo");
+  photoInput.onchange = async () => {
+    const [recipient, file] = [view.selectedId, photoInput.files?.[0]];
+    if (!file) return;
+    photoInput.value = "";
+    const attachment = await client.uploadAttachment(file, file.name, {
+      progress: (state) => showNotice(`Uploading: ${Math.floor((100 * state.transferredBytes) / (file.size || 1))}%`),
+    });
+    await sendMessage(recipient, "", { attachments: [attachment] });
+  };
   getElement("#back").onclick = () => view.select("");
   getElement("#accept").onclick = async () => {
     await (view.isGroupSelected ? client.acceptGroup(view.selectedId) : client.acceptContact(view.selectedId));

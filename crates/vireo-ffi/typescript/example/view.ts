@@ -1,6 +1,7 @@
 /** Shows the profile's conversations, and the newest messages of the selected one. */
 
 import type { Client, Conversation, ConversationMessage, Group } from "../src/index.js";
+import { AttachmentViews } from "./attachments.js";
 import { createElement, getElement } from "./dom.js";
 
 const decoder = new TextDecoder();
@@ -10,13 +11,16 @@ export class ChatView {
   selectedId = "";
   #groups = new Map<string, Group>();
   #addresses = new Map<string, string>();
+  readonly #attachments: AttachmentViews;
   #lastRender = Promise.resolve();
   #isRenderQueued = false;
 
   constructor(
     readonly client: Client,
     readonly ownId: string,
-  ) {}
+  ) {
+    this.#attachments = new AttachmentViews(client);
+  }
 
   get isGroupSelected(): boolean {
     return this.#groups.has(this.selectedId);
@@ -51,19 +55,24 @@ export class ChatView {
     const conversationsById = new Map(conversations.map((conversation) => [conversation.contact, conversation]));
     const ids = [...new Set([...conversationsById.keys(), ...this.#groups.keys()])];
     const status = this.#groups.get(id)?.status;
+    const isAccepted = status ? status !== "invited" : !conversationsById.get(id)?.isRequest;
 
     getElement("#conversations").replaceChildren(...ids.map((id) => this.#createItem(id, conversationsById.get(id))));
     getElement("#app").classList.toggle("has-selection", id !== "");
     getElement("#title").textContent = id ? this.#getName(id) : "Choose a conversation";
-    getElement("#accept").hidden = status ? status !== "invited" : !conversationsById.get(id)?.isRequest;
+    getElement("#accept").hidden = isAccepted;
     getElement("#composer").hidden = !id || (status ?? "member") !== "member";
     const visibleMessages = messages.filter((message) => !message.isSilent);
-    getElement("#messages").replaceChildren(...visibleMessages.map((message) => this.#createMessage(message)));
+    getElement("#messages").replaceChildren(
+      ...visibleMessages.map((message) => this.#createMessage(message, isAccepted)),
+    );
   }
 
   #createItem(id: string, conversation?: Conversation): HTMLElement {
     const status = this.#groups.get(id)?.status;
-    const excerpt = status === "invited" ? "Invitation" : decoder.decode(conversation?.lastMessage.content);
+    const message = conversation?.lastMessage;
+    const excerpt =
+      status === "invited" ? "Invitation" : decoder.decode(message?.content) || (message?.attachments[0]?.name ?? "");
     const button = createElement(
       "button",
       { type: "button", ariaCurrent: String(id === this.selectedId), onclick: () => this.select(id) },
@@ -78,12 +87,13 @@ export class ChatView {
     return createElement("li", {}, button);
   }
 
-  #createMessage(message: ConversationMessage): HTMLElement {
+  #createMessage(message: ConversationMessage, isAccepted: boolean): HTMLElement {
     const isSent = message.sender === this.ownId;
     const time = new Date(message.sentAtMs).toLocaleTimeString([], { timeStyle: "short" });
     return createElement(
       "li",
       { className: isSent ? "sent" : "" },
+      ...message.attachments.map((attachment) => this.#attachments.createElement(attachment, isAccepted)),
       createElement("span", { dir: "auto" }, decoder.decode(message.content)),
       createElement("small", {}, `${time} · ${isSent ? message.status : this.#getName(message.sender)}`),
     );

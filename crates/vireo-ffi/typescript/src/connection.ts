@@ -7,6 +7,7 @@ export type CallResult = { value: unknown } | { object: RemoteObject };
 
 export interface CallOptions {
   signal?: AbortSignal;
+  progress?: (state: unknown) => void;
   /** Whether the next leader may run the call again. */
   isRepeatable: boolean;
   /** The only leader that can run the call, because it has an object that the call names. */
@@ -141,6 +142,8 @@ export class Connection {
     const pending = this.#calls.get(response.callId);
     if ("code" in response) {
       pending?.settle({ error: new VireoError(response.code, response.detail) });
+    } else if ("progress" in response) {
+      pending?.progress?.(response.progress);
     } else if (pending) {
       pending.settle(response);
     } else if ("object" in response) {

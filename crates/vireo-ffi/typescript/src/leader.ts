@@ -72,6 +72,12 @@ export class Leader {
   async #answerCall(connection: ConnectionState, callId: number, call: Call): Promise<void> {
     const rustCallId = ++this.#lastCallId;
     connection.calls.set(callId, rustCallId);
+    if (call.hasProgress) {
+      const progress = (state: unknown) => {
+        if (connection.calls.has(callId)) connection.responses.postMessage({ callId, progress: state });
+      };
+      Object.assign(call.arguments.at(-1) ?? {}, { progress });
+    }
     let response: Response;
     try {
       const objectId = call.functionName.startsWith("Client_") ? await this.#openClient() : call.objectId;

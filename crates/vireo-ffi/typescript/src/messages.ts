@@ -20,6 +20,8 @@ export interface Call {
   /** Unused for a constructor, and for a method of the profile's only client. */
   objectId: number;
   arguments: unknown[];
+  /** Whether the last argument gets a callback `progress`, which sends responses before the final one. */
+  hasProgress?: boolean;
 }
 
 export type RequestBody =
@@ -32,6 +34,7 @@ export type Request = { type: "discover" } | (RequestBody & { leaderId: string; 
 
 /** On the channel of one connection. */
 export type Response = { callId: number } & (
+  | { progress: unknown }
   | { value: unknown }
   | { object: RemoteObject }
   | { code: string; detail: string }

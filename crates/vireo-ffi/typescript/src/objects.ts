@@ -1,6 +1,6 @@
 /** The objects of the interface, whose methods send calls on a connection. */
 
-import { type CallResult, Connection } from "./connection.js";
+import { type CallOptions, type CallResult, Connection } from "./connection.js";
 import { VireoError } from "./error.js";
 import type { Client, Cursor, Entry, Timeline } from "./generated/vireo_ffi.js";
 import type { RemoteObject } from "./messages.js";
@@ -9,7 +9,7 @@ type Method = (...values: unknown[]) => Promise<unknown>;
 
 /** Calls that change nothing, or that have the same effect when they are repeated at once. */
 const REPEATABLE_METHOD =
-  /^(get|is|list|read|open|resolve|discover|export|download|waitFor|synchronize|refresh|retry|finish)/;
+  /^(get|is|list|read|open|resolve|discover|export|upload|download|retain|waitFor|synchronize|refresh|retry|finish)/;
 
 const finalizers = new FinalizationRegistry<() => void>((release) => release());
 
@@ -29,11 +29,10 @@ export async function constructObject<T>(objectType: string, methodName: string,
 
 /** Calls a constructor or a method of the client. Every leader can run those. */
 async function callMethod(connection: Connection, type: string, name: string, values: unknown[]): Promise<unknown> {
-  const sendCall = (signal?: AbortSignal) => {
-    const call = { functionName: `${type}_${name}`, objectId: 0, arguments: copiedValues };
-    return connection.sendCall(call, { signal, isRepeatable: isRepeatable(name, values) });
-  };
-  const [copiedValues, signal] = separateSignal(values);
+  const { copiedValues, signal, progress } = separateOptions(values);
+  const call = { functionName: `${type}_${name}`, objectId: 0, arguments: copiedValues, hasProgress: !!progress };
+  const sendCall = (signal?: AbortSignal) =>
+    connection.sendCall(call, { signal, progress, isRepeatable: isRepeatable(name, values) });
   const result = await sendCall(signal);
   return convertResult(connection, result, name === "openEphemerals" ? sendCall : undefined);
 }
@@ -105,7 +104,7 @@ function callObject(
   name: string,
   values: unknown[],
 ): Promise<CallResult> {
-  const [copiedValues, signal] = separateSignal(values);
+  const { copiedValues, signal } = separateOptions(values);
   const call = { functionName: `${remote.objectType}_${name}`, objectId: remote.objectId, arguments: copiedValues };
   return connection.sendCall(call, { signal, isRepeatable: false, requiredLeaderId: remote.leaderId });
 }
@@ -126,12 +125,17 @@ function hasIdempotencyKey(value: unknown): boolean {
   return typeof (value as { idempotencyKey?: unknown } | undefined)?.idempotencyKey === "string";
 }
 
-/** Takes the signal out of the final options, because it cannot be sent to the leader. */
-function separateSignal(values: unknown[]): [unknown[], AbortSignal | undefined] {
+/** Takes what cannot be sent to the leader out of the final options. */
+function separateOptions(values: unknown[]): { copiedValues: unknown[] } & Pick<CallOptions, "signal" | "progress"> {
   const last = values.at(-1);
-  if (typeof last !== "object" || last === null || !("signal" in last)) return [values, undefined];
-  const { signal, ...options } = last;
-  return [values.with(-1, options), signal as AbortSignal | undefined];
+  if (typeof last !== "object" || last === null || !("signal" in last || "progress" in last)) {
+    return { copiedValues: values };
+  }
+  const { signal, progress, ...options } = last as CallOptions;
+  if ((signal && !(signal instanceof AbortSignal)) || (progress && typeof progress !== "function")) {
+    throw new VireoError("invalid_argument", "signal must be an AbortSignal, and progress a function");
+  }
+  return { copiedValues: values.with(-1, options), signal, progress };
 }
 
 function ignoreInterruption(error: unknown): undefined {

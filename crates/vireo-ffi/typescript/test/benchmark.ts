@@ -47,6 +47,17 @@ try {
       await client.readConversation(peer);
     }, peer),
   );
+  for (const megabyteCount of [5, 200]) {
+    const blob = await tab.evaluateHandle((length) => new Blob([new Uint8Array(length).fill(1)]), megabyteCount * 1e6);
+    const attachment = await printDuration(`upload ${megabyteCount} MB`, () =>
+      blob.evaluate((blob) => client.uploadAttachment(blob, "file")),
+    );
+    const length = await printDuration(`download ${megabyteCount} MB`, () =>
+      tab.evaluate(async (attachment) => (await client.downloadAttachment(attachment)).size, attachment),
+    );
+    assert.equal(length, megabyteCount * 1e6);
+    await tab.evaluate((id) => client.deleteAttachment(id), attachment.id);
+  }
   await printDuration("move", () => tab.evaluate((url) => client.moveTo(url), otherRelay.url));
 } finally {
   await testbed.stop();

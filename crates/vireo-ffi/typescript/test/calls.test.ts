@@ -1,6 +1,9 @@
 /** The package's calls, with the command line as the other side. */
 
 import assert from "node:assert/strict";
+import { randomBytes } from "node:crypto";
+import { readFileSync, writeFileSync } from "node:fs";
+import { join } from "node:path";
 import { after, before, test } from "node:test";
 import { Testbed, TIMEOUT_MS } from "./support.js";
 
@@ -69,6 +72,40 @@ test("messages are sent, edited, deleted and read", options, async () => {
   await tab.evaluate(async (peer) => client.waitForOutcome((await client.send(peer, "last")).key), peer);
   const conversation = await testbed.runCommand("messages", ["conversation", account]);
   assert.deepEqual(conversation.map(({ text }) => text).sort(), ["edited", "héllo 🐦", "last", "third"]);
+});
+
+test("attachments are transferred with progress, retained and deleted", options, async () => {
+  const { tab, account, peer } = await createUsers("files");
+  const [path, content] = [join(testbed.directory, "file.bin"), randomBytes(3_000_001)];
+  writeFileSync(path, content);
+  await testbed.runCommand("files", ["send", account, "a file", "--attach", path, "--wait"]);
+  const { uploadedId, ...result } = await tab.evaluate(async (peer) => {
+    await readTexts(1);
+    const attachment = await client.getAttachment((await client.readConversation(peer))[0]?.attachments[0]?.id ?? "");
+    const byteCounts: number[] = [];
+    const blob = await client.downloadAttachment(attachment, {
+      progress: (state) => byteCounts.push(state.transferredBytes),
+    });
+    const uploaded = await client.uploadAttachment(new Blob([blob, "!"]), "../copy.bin");
+    await client.waitForOutcome((await client.send(peer, "", { attachments: [uploaded] })).key);
+    await client.retainAttachment(attachment);
+    const small = await client.uploadAttachmentBytes("small", "small.txt");
+    const text = new TextDecoder().decode(await client.downloadAttachmentBytes(small));
+    await client.deleteAttachment(small.id);
+    return {
+      uploadedId: uploaded.id,
+      hasProgress: byteCounts.some((count) => count > 0 && count < blob.size),
+      text,
+      emptySize: (await client.downloadAttachment(await client.uploadAttachment(new Blob(), "empty"))).size,
+      lengths: (await client.listAttachments()).map(({ length }) => length).sort(),
+      code: await getCode(client.downloadAttachment(small)),
+    };
+  }, peer);
+  const lengths = [0, 3_000_001, 3_000_002];
+  assert.deepEqual(result, { hasProgress: true, text: "small", emptySize: 0, lengths, code: "attachment_unavailable" });
+  await testbed.readMessages("files");
+  await testbed.runCommand("files", ["attachment", "download", uploadedId, "--output", path, "--overwrite"]);
+  assert.ok(readFileSync(path).equals(Buffer.concat([content, Buffer.from("!")])));
 });
 
 test("a group is created and changed", options, async () => {

@@ -1,6 +1,7 @@
 /** The example page, with the command line as the other side. `SCREENSHOT_DIRECTORY` gets pictures of it. */
 
 import assert from "node:assert/strict";
+import { readFileSync } from "node:fs";
 import { join } from "node:path";
 import { after, before, test } from "node:test";
 import type { Page } from "playwright-core";
@@ -23,7 +24,9 @@ async function sendText(page: Page, text: string): Promise<void> {
   await page.locator("#messages .sent", { hasText: text }).getByText("delivered").waitFor();
 }
 
-test("a user signs up, writes to an address and a group, and moves", { timeout: 2 * TIMEOUT_MS }, async () => {
+test("a user signs up, writes to an address and a group, sends a photo, and moves", {
+  timeout: 2 * TIMEOUT_MS,
+}, async () => {
   const [browser, bob] = await Promise.all([
     testbed.startBrowser("alice"),
     testbed.createAccount("bob", testbed.relays[1]),
@@ -47,6 +50,16 @@ test("a user signs up, writes to an address and a group, and moves", { timeout: 
   await page.locator("#messages").getByText(MARKUP).waitFor();
   assert.deepEqual([await page.locator("img, b").count(), await page.title()], [0, "Vireo chat"]);
 
+  const [photoPath, copyPath] = [join(testbed.directory, "photo.png"), join(testbed.directory, "copy.png")];
+  const photo = await page.screenshot({ path: photoPath, clip: { x: 0, y: 0, width: 320, height: 200 } });
+  await page.locator("#photo").setInputFiles(photoPath);
+  await page.locator("#messages .sent:has(img)").getByText("delivered").waitFor();
+  const attachment = (await testbed.readMessages("bob")).at(-1)?.attachments[0];
+  await testbed.runCommand("bob", ["attachment", "download", attachment.id, "--output", copyPath]);
+  assert.deepEqual(readFileSync(copyPath), photo);
+  await testbed.runCommand("bob", ["send", "alice@relay-0.test", "A copy", "--attach", copyPath]);
+  await page.waitForFunction(() => document.querySelector<HTMLImageElement>("[alt='copy.png']")?.naturalWidth === 320);
+
   await page.getByLabel("Home").selectOption("relay-2.test");
   await page.getByRole("status").getByText("has moved").waitFor();
   await sendText(page, "From my new home");
@@ -67,7 +80,7 @@ test("a user signs up, writes to an address and a group, and moves", { timeout: 
   const messages = await testbed.readMessages("bob");
   assert.deepEqual(
     messages.map(({ text }) => text),
-    ["Hello, Bob", "From my new home", "Hello, all"],
+    ["Hello, Bob", "", "From my new home", "Hello, all"],
   );
   const group = messages.at(-1)?.group;
   await testbed.runCommand("bob", ["group", "accept", group]);
