@@ -48,6 +48,7 @@ for a Web Lock, and calls travel on broadcast channels. A second lock for each t
 Generated idempotency keys would make every send repeatable after a leader's end. They were rejected, because a key stays in the profile with a hash of its content.
 
 A test showed that Chromium still accepts writes after the site's data was cleared: the client acknowledged messages that it had not stored. The leader now checks its directory each second.
+The first fix restarted the worker, and its calls hung: after the clearing, the page and a new worker have separate sets of Web Locks. So workers hold all locks, and a clearing closes every client.
 
 ## Development certificates
 

@@ -1,7 +1,15 @@
 /** Sends calls to the leader of a profile, which is the worker of this or of another connection, in any tab. */
 
 import { VireoError } from "./error.js";
-import { type Call, getNames, type RemoteObject, type RequestBody, type Response } from "./messages.js";
+import {
+  type Announcement,
+  type Call,
+  getNames,
+  type RemoteObject,
+  type RequestBody,
+  type Response,
+  type WorkerArguments,
+} from "./messages.js";
 
 export type CallResult = { value: unknown } | { object: RemoteObject };
 
@@ -29,9 +37,9 @@ export class Connection {
   readonly #calls = new Map<number, PendingCall>();
   /** An announcement can arrive after that of a later leader. */
   readonly #knownLeaderIds = new Set<string>();
-  readonly #closure = new AbortController();
+  readonly #worker: Worker;
+  #closeError: VireoError | undefined;
   #leaderId: string | undefined;
-  #worker: Worker | undefined;
   #lastCallId = 0;
 
   constructor(readonly profile: string) {
@@ -39,24 +47,25 @@ export class Connection {
     if (!globalThis.navigator?.locks || !navigator.storage?.getDirectory) {
       throw new VireoError("profile", "the package needs Web Locks and OPFS, on a page from HTTPS or localhost");
     }
-    const name = names.getConnectionName(this.#id);
     this.#announcements = new BroadcastChannel(names.announcements);
     this.#requests = new BroadcastChannel(names.requests);
-    this.#responses = new BroadcastChannel(name);
+    this.#responses = new BroadcastChannel(names.getConnectionName(this.#id));
     this.#responses.onmessage = ({ data }: MessageEvent<Response>) => this.#handleResponse(data);
-    // The leader takes a free lock for the end of this connection, so no call may precede it.
-    void navigator.locks.request(name, async () => {
-      if (this.#closure.signal.aborted) return;
-      this.#announcements.onmessage = ({ data }: MessageEvent<string>) => this.#adoptLeader(data);
+    this.#worker = new Worker(new URL("./worker.js", import.meta.url), { type: "module" });
+    this.#worker.onerror = ({ message = "its script cannot be loaded" }) =>
+      this.close(new VireoError("worker_failed", `the worker of profile "${profile}" has failed: ${message}`));
+    // The leader takes a free lock for the end of this connection, so no call precedes the worker's message.
+    this.#worker.onmessage = () => {
+      this.#announcements.onmessage = ({ data }: MessageEvent<Announcement>) => this.#handleAnnouncement(data);
       this.#requests.postMessage({ type: "discover" });
-      await new Promise((resolve) => this.#closure.signal.addEventListener("abort", resolve));
-    });
+    };
+    this.#worker.postMessage({ profile, connectionId: this.#id } satisfies WorkerArguments);
   }
 
   sendCall(call: Call, options: CallOptions): Promise<CallResult> {
     const [callId, { signal }] = [++this.#lastCallId, options];
     return new Promise((resolve, reject) => {
-      this.#closure.signal.throwIfAborted();
+      if (this.#closeError) throw this.#closeError;
       signal?.throwIfAborted();
       const abort = () => this.#abortCall(callId, signal?.reason);
       const settle: PendingCall["settle"] = (result) => {
@@ -67,7 +76,6 @@ export class Connection {
       const pending = { ...options, call, settle };
       this.#calls.set(callId, pending);
       signal?.addEventListener("abort", abort);
-      this.#worker ??= this.#startWorker();
       this.#transmitCall(callId, pending);
     });
   }
@@ -76,36 +84,24 @@ export class Connection {
     if (leaderId === this.#leaderId) this.#postRequest({ type: "release", objectId });
   }
 
-  /** Ends the worker, so that another connection's takes over. Running and later calls fail with `closed`. */
-  close(): void {
-    const error = new VireoError("closed", "the client is closed");
-    this.#stopWorker(error);
-    this.#closure.abort(error);
+  /** Ends the worker, so that another connection's takes over. Running and later calls fail with `error`. */
+  close(error = new VireoError("closed", "the client is closed")): void {
+    this.#closeError ??= error;
     this.#leaderId = undefined;
+    for (const { settle } of this.#calls.values()) settle({ error });
+    this.#worker.terminate();
     for (const channel of [this.#announcements, this.#requests, this.#responses]) channel.close();
   }
 
-  #startWorker(): Worker {
-    const worker = new Worker(new URL("./worker.js", import.meta.url), { type: "module", name: this.profile });
-    worker.onerror = ({ message = "its script cannot be loaded" }) => {
-      // The worker may have been the leader. The next call starts another, and asks who leads.
-      this.#stopWorker(
-        new VireoError("worker_failed", `the worker of profile "${this.profile}" has failed: ${message}`),
-      );
-      this.#leaderId = undefined;
-    };
-    this.#requests.postMessage({ type: "discover" });
-    return worker;
-  }
-
-  #stopWorker(error: VireoError): void {
-    for (const callId of this.#calls.keys()) this.#abortCall(callId, error);
-    this.#worker?.terminate();
-    this.#worker = undefined;
+  #handleAnnouncement(announcement: Announcement): void {
+    if (announcement.type === "cleared") {
+      this.close(new VireoError("no_account", `the browser has cleared the storage of profile "${this.profile}"`));
+    } else if (!this.#knownLeaderIds.has(announcement.leaderId)) {
+      this.#adoptLeader(announcement.leaderId);
+    }
   }
 
   #adoptLeader(leaderId: string): void {
-    if (this.#leaderId && this.#knownLeaderIds.has(leaderId)) return;
     this.#knownLeaderIds.add(leaderId);
     this.#leaderId = leaderId;
     for (const [callId, pending] of this.#calls) this.#transmitCall(callId, pending);

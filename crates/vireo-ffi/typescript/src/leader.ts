@@ -1,7 +1,14 @@
 /** Runs the calls of all tabs on the profile's only Rust client. */
 
 import * as bindings from "./generated/vireo_ffi.js";
-import { type Call, getNames, type ObjectReference, type Request, type Response } from "./messages.js";
+import {
+  type Announcement,
+  type Call,
+  getNames,
+  type ObjectReference,
+  type Request,
+  type Response,
+} from "./messages.js";
 
 type ExportedFunction = (callId: number, objectId: number, values: unknown[]) => Promise<unknown>;
 
@@ -32,12 +39,16 @@ export class Leader {
 
   start(): void {
     this.#requests.onmessage = ({ data }: MessageEvent<Request>) => this.#handleRequest(data);
-    this.#announcements.postMessage(this.#id);
+    this.announce({ type: "leader", leaderId: this.#id });
+  }
+
+  announce(announcement: Announcement): void {
+    this.#announcements.postMessage(announcement);
   }
 
   #handleRequest(request: Request): void {
     if (request.type === "discover") {
-      this.#announcements.postMessage(this.#id);
+      this.announce({ type: "leader", leaderId: this.#id });
     } else if (request.leaderId === this.#id) {
       const connection = this.#getConnection(request.connectionId);
       if (request.type === "call") {
@@ -62,7 +73,10 @@ export class Leader {
     this.#connections.set(id, connection);
     void navigator.locks.request(name, () => {
       this.#connections.delete(id);
-      for (const callId of connection.calls.keys()) abortCall(connection, callId);
+      for (const callId of connection.calls.keys()) {
+        abortCall(connection, callId);
+        connection.responses.postMessage({ callId, code: "closed", detail: "the client is closed" } satisfies Response);
+      }
       for (const objectId of connection.objectIds) bindings.releaseObject(objectId);
       connection.responses.close();
     });

@@ -29,6 +29,15 @@ export type RequestBody =
   | { type: "abort"; callId: number }
   | { type: "release"; objectId: number };
 
+/** A connection's only message to its worker, which answers once it holds the connection's lock. */
+export interface WorkerArguments {
+  profile: string;
+  connectionId: string;
+}
+
+/** A leader announces itself when it starts, and after each `discover`. */
+export type Announcement = { type: "leader"; leaderId: string } | { type: "cleared" };
+
 /** On the request channel. Only the leader with `leaderId` acts on a body. */
 export type Request = { type: "discover" } | (RequestBody & { leaderId: string; connectionId: string });
 
@@ -49,7 +58,6 @@ export function getNames(profile: string) {
   return {
     directory: prefix,
     leaderLock: `${prefix}/leader`,
-    /** Carries the id of the leader, when it starts and after each `discover`. */
     announcements: `${prefix}/announcements`,
     requests: `${prefix}/requests`,
     /** Names both the response channel and a lock that is held while the connection exists. */

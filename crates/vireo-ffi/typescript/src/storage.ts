@@ -37,17 +37,14 @@ export async function retryUntilReleased(attempt: () => Promise<void>): Promise<
   }
 }
 
-/**
- * Fails once `directory` is gone. Chromium still accepts writes to its open files, so the client would
- * acknowledge messages that it has not stored.
- */
-export async function watchStorage(directory: string): Promise<never> {
+export async function waitForRemoval(directory: string): Promise<void> {
   for (;;) {
     await sleep(CHECK_INTERVAL_MS);
-    const root = await navigator.storage.getDirectory();
-    await root.getDirectoryHandle(directory).catch((error) => {
-      throw new Error(`its storage has been cleared: ${error}`);
-    });
+    try {
+      await (await navigator.storage.getDirectory()).getDirectoryHandle(directory);
+    } catch (error) {
+      if (error instanceof DOMException && error.name === "NotFoundError") return;
+    }
   }
 }
 

@@ -96,21 +96,18 @@ test("concurrent sign-ups in two tabs create one account, which outlasts the bro
   assert.equal(code, "no_account");
 });
 
-test("after its storage is cleared, a client stops, and the exported key restores it", options, async () => {
-  const { browser, account, leader } = await openTabs("evicted", 1);
+test("after its storage is cleared, each tab stops, and the exported key restores it", options, async () => {
+  const { browser, account, leader, lastTab: tab } = await openTabs("evicted", 2);
   const exportedKey = await leader.evaluate(async () => {
     await client.synchronize();
     return client.exportKey("passphrase");
   });
-  const reading = await leader.evaluateHandle(() => ({ code: getCode(readTexts(1)) }));
+  const reading = await tab.evaluateHandle(() => ({ code: getCode(readTexts(1)) }));
   const session = await browser.newCDPSession(leader);
   await session.send("Storage.clearDataForOrigin", { origin: testbed.webUrl, storageTypes: "all" });
-  assert.equal(await reading.evaluate(({ code }) => code), "worker_failed");
+  assert.equal(await reading.evaluate(({ code }) => code), "no_account");
   await testbed.runCommand("evicted", ["send", account, "after the eviction", "--wait"]);
   assert.equal(await leader.evaluate(() => getCode(client.synchronize())), "no_account");
-  await leader.close();
-
-  const tab = await testbed.openTab(browser);
   assert.equal(await tab.evaluate(() => getCode(vireo.Client.open("test"))), "no_account");
   await tab.evaluate(async (exportedKey) => {
     globalThis.client = await vireo.Client.importKey("test", exportedKey, "passphrase");
