@@ -159,6 +159,8 @@ fn start_runtime(arguments: Arguments, output: Output) -> anyhow::Result<()> {
     }
     let context = Context { output, profile: arguments.profile };
     if let Command::Relay(RelayCommand::Run(_)) = arguments.command {
+        // This thread serves the links to the mirrors.
+        vireo_storage::request_short_time_slice();
         return vireo_transport::threads::run_on_threads(
             core_count,
             run_command(arguments.command, &context),

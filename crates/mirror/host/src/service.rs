@@ -68,6 +68,7 @@ fn run_boot(
     connections: &mut mpsc::Receiver<Accepted>,
     delay: Duration,
 ) -> anyhow::Result<()> {
+    vireo_storage::request_short_time_slice();
     let mut builder = tokio::runtime::Builder::new_current_thread();
     let builder = builder.enable_all().thread_name("mirror-io").max_blocking_threads(16);
     let runtime = builder.build()?;

@@ -8,7 +8,7 @@ use std::thread::JoinHandle;
 use tokio::sync::oneshot;
 use tokio_util::sync::CancellationToken;
 use vireo_state::Migration;
-use vireo_storage::Database;
+use vireo_storage::{Database, request_short_time_slice};
 use vireo_transport::{Identity, Listener};
 
 use crate::bootstrap::create_group;
@@ -68,7 +68,9 @@ impl NodeThread {
         let thread_shutdown = shutdown.clone();
         let run_runtime = AssertUnwindSafe(move || {
             let mut builder = tokio::runtime::Builder::new_current_thread();
-            let runtime = builder.enable_all().thread_name("raft-io").build();
+            request_short_time_slice();
+            builder.thread_name("raft-io").on_thread_start(request_short_time_slice);
+            let runtime = builder.enable_all().build();
             let run = run_node(node, identity, bind_sender, start_receiver, thread_shutdown);
             runtime.map_err(ReplicationError::from_failure)?.block_on(run)
         });

@@ -85,6 +85,7 @@ impl CommitLog {
         handler: &Arc<Handler>,
         mut start_group: impl FnMut(Group) -> Option<(Handler::Entry, [Bytes; 2])>,
     ) -> Result<(), StoreError> {
+        crate::request_short_time_slice();
         let (writes, mut started_at) = (OverlappedWrites::default(), Instant::now());
         let mut write_next_group = || {
             writes

@@ -24,6 +24,7 @@ mod reclamation;
 mod restart_record;
 mod rows;
 mod store;
+mod time_slice;
 mod writer;
 
 pub use batch::{FORMAT_MARKER, append_put};
@@ -54,4 +55,5 @@ pub use restart_record::{
     read_uptime_ms, remove_restart_records,
 };
 pub use store::Store;
+pub use time_slice::request_short_time_slice;
 pub use writer::Writer;

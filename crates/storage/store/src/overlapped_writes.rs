@@ -92,6 +92,7 @@ impl OverlappedWrites {
         let (this, number) = (self.clone(), self.get_started_count());
         let is_overlapped = self.0.progress.lock().finished_count < number;
         let run = move || {
+            crate::request_short_time_slice();
             let result = catch_panic(|| {
                 write.map_or(Ok(()), |write| this.measure_write(is_overlapped, write))
             });
