@@ -162,7 +162,14 @@ impl Envelope {
 
 impl Verify for Envelope {
     fn add_checks(&self, checks: &mut SignatureChecks<'_>) {
-        let root = self.proof.iter().copied().fold(self.message.compute_digest(), hash_children);
+        self.add_signature_check(checks, self.message.compute_digest());
+    }
+}
+
+impl Envelope {
+    /// `digest` is that of the message.
+    pub(crate) fn add_signature_check(&self, checks: &mut SignatureChecks<'_>, digest: Digest) {
+        let root = self.proof.iter().copied().fold(digest, hash_children);
         checks.add_signature(Self::DOMAIN, self.message.flow.device.0, &root, self.signature);
     }
 }

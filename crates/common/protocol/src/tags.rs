@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 use sha2::{Digest as _, Sha512};
 use subtle::ConstantTimeEq;
 
-use crate::{DeviceId, Envelope, FederationId, RelayId, SecretKey, has_small_order};
+use crate::{DeviceId, Digest, Envelope, FederationId, RelayId, SecretKey, has_small_order};
 
 /// A device's MAC of an envelope, for one relay.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -24,8 +24,12 @@ impl TagKey {
     /// Returns the tag of `envelope`. It covers the signature and the proof, so that no relay can
     /// get a copy appended that its recipient cannot verify.
     pub fn compute_tag(&self, envelope: &Envelope) -> Tag {
+        self.compute_tag_with_digest(envelope, envelope.message.compute_digest())
+    }
+
+    fn compute_tag_with_digest(&self, envelope: &Envelope, digest: Digest) -> Tag {
         let mut hasher = blake3::Hasher::new_keyed(&self.0);
-        hasher.update(&envelope.message.compute_digest().0).update(&envelope.signature.0);
+        hasher.update(&digest.0).update(&envelope.signature.0);
         for sibling in &envelope.proof {
             hasher.update(&sibling.0);
         }
@@ -82,10 +86,10 @@ impl TagIssuer {
         Some(EncryptedTagKey { relay, ciphertext })
     }
 
-    /// Returns whether the envelope's device has computed `tag` for this relay.
-    pub fn is_tag_valid(&self, envelope: &Envelope, tag: Tag) -> bool {
-        let expected = self.derive_key(envelope.message.flow.device).compute_tag(envelope);
-        expected.0.ct_eq(&tag.0).into()
+    /// Returns whether the envelope's device has computed `tag` for this relay. `digest` is that of its message.
+    pub fn is_tag_valid(&self, envelope: &Envelope, digest: Digest, tag: Tag) -> bool {
+        let key = self.derive_key(envelope.message.flow.device);
+        key.compute_tag_with_digest(envelope, digest).0.ct_eq(&tag.0).into()
     }
 
     fn derive_key(&self, device: DeviceId) -> TagKey {

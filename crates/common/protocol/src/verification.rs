@@ -7,7 +7,9 @@ use ed25519_zebra::batch;
 use serde::Serialize;
 
 use crate::signing::encode_signed_bytes;
-use crate::{CommittedRoute, Envelope, FederationId, Route, Signature, Tag, has_small_order};
+use crate::{
+    CommittedRoute, Digest, Envelope, FederationId, Route, Signature, Tag, has_small_order,
+};
 
 /// A value that contains signatures.
 pub trait Verify {
@@ -50,7 +52,7 @@ pub fn verify_batch<T: Verify>(
     values: Vec<T>,
     is_known_route: &dyn Fn(&Route) -> bool,
 ) -> Vec<Result<Verified<T>, (T, InvalidSignature)>> {
-    verify_tagged_batch(federation, values, is_known_route, &|_, _| false)
+    verify_tagged_batch(federation, values, is_known_route, &|_, _, _| false).collect()
 }
 
 /// Like [`verify_batch`], but an envelope whose tag satisfies `is_tag_valid` needs no valid signature.
@@ -58,8 +60,8 @@ pub fn verify_tagged_batch<T: Verify>(
     federation: FederationId,
     values: Vec<T>,
     is_known_route: &dyn Fn(&Route) -> bool,
-    is_tag_valid: &dyn Fn(&Envelope, Tag) -> bool,
-) -> Vec<Result<Verified<T>, (T, InvalidSignature)>> {
+    is_tag_valid: &dyn Fn(&Envelope, Digest, Tag) -> bool,
+) -> impl Iterator<Item = Result<Verified<T>, (T, InvalidSignature)>> + use<T> {
     let mut checks = SignatureChecks {
         is_tag_valid,
         federation,
@@ -68,6 +70,7 @@ pub fn verify_tagged_batch<T: Verify>(
         item_indexes: HashMap::new(),
         uses: Vec::new(),
         errors: vec![None; values.len()],
+        message_digests: vec![None; values.len()],
         value_index: 0,
     };
     for value in &values {
@@ -80,27 +83,35 @@ pub fn verify_tagged_batch<T: Verify>(
     for signature_use in checks.uses.iter().filter(|entry| !is_item_valid[entry.item_index]) {
         errors[signature_use.value_index] = Some(InvalidSignature { domain: signature_use.domain });
     }
-    let attach_error = |(value, error)| match error {
-        None => Ok(Verified(value)),
+    let attach_error = |(value, (error, message_digest))| match error {
+        None => Ok(Verified { value, message_digest }),
         Some(error) => Err((value, error)),
     };
-    values.into_iter().zip(errors).map(attach_error).collect()
+    values.into_iter().zip(errors.into_iter().zip(checks.message_digests)).map(attach_error)
 }
 
 /// A value whose signatures are valid, except that an envelope may have a valid tag instead.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
-pub struct Verified<T>(T);
+pub struct Verified<T> {
+    value: T,
+    message_digest: Option<Digest>,
+}
 
 impl<T> Verified<T> {
     /// Returns the value.
     pub fn into_inner(self) -> T {
-        self.0
+        self.value
+    }
+
+    /// Returns the digest of the value's last submit or delivery, if the verification has computed it.
+    pub fn get_message_digest(&self) -> Option<Digest> {
+        self.message_digest
     }
 
     /// Wraps `value` without checking its signatures.
     #[cfg(feature = "simulation")]
     pub fn assume(value: T) -> Self {
-        Self(value)
+        Self { value, message_digest: None }
     }
 }
 
@@ -108,7 +119,7 @@ impl<T> Deref for Verified<T> {
     type Target = T;
 
     fn deref(&self) -> &T {
-        &self.0
+        &self.value
     }
 }
 
@@ -125,12 +136,13 @@ pub struct InvalidSignature {
 pub struct SignatureChecks<'a> {
     federation: FederationId,
     is_known_route: &'a dyn Fn(&Route) -> bool,
-    is_tag_valid: &'a dyn Fn(&Envelope, Tag) -> bool,
+    is_tag_valid: &'a dyn Fn(&Envelope, Digest, Tag) -> bool,
     items: Vec<batch::Item>,
     item_indexes: HashMap<([u8; 32], Signature, Vec<u8>), usize>,
     uses: Vec<SignatureUse>,
     /// One for each value.
     errors: Vec<Option<InvalidSignature>>,
+    message_digests: Vec<Option<Digest>>,
     value_index: usize,
 }
 
@@ -152,8 +164,10 @@ impl SignatureChecks<'_> {
 
     /// Adds the signature of `envelope`, unless its device has computed `tag` for this relay.
     pub(crate) fn add_tagged_envelope(&mut self, envelope: &Envelope, tag: Option<Tag>) {
-        if !tag.is_some_and(|tag| (self.is_tag_valid)(envelope, tag)) {
-            envelope.add_checks(self);
+        let digest = envelope.message.compute_digest();
+        self.message_digests[self.value_index] = Some(digest);
+        if !tag.is_some_and(|tag| (self.is_tag_valid)(envelope, digest, tag)) {
+            envelope.add_signature_check(self, digest);
         }
     }
 

@@ -48,10 +48,15 @@ fn only_the_device_decrypts_its_key_and_only_its_relay_accepts_the_tag() {
     let compute_tag = |federation, seed| {
         encrypted_key.decrypt(federation, &create_key(seed)).unwrap().compute_tag(&envelope)
     };
-    assert!(create_issuer(3).is_tag_valid(&envelope, compute_tag(FEDERATION, 2)));
-    assert!(!create_issuer(4).is_tag_valid(&envelope, compute_tag(FEDERATION, 2)));
-    assert!(!create_issuer(3).is_tag_valid(&envelope, compute_tag(FEDERATION, 4)));
-    assert!(!create_issuer(3).is_tag_valid(&envelope, compute_tag(FederationId([2; 32]), 2)));
+    let digest = envelope.message.compute_digest();
+    assert!(create_issuer(3).is_tag_valid(&envelope, digest, compute_tag(FEDERATION, 2)));
+    assert!(!create_issuer(4).is_tag_valid(&envelope, digest, compute_tag(FEDERATION, 2)));
+    assert!(!create_issuer(3).is_tag_valid(&envelope, digest, compute_tag(FEDERATION, 4)));
+    assert!(!create_issuer(3).is_tag_valid(
+        &envelope,
+        digest,
+        compute_tag(FederationId([2; 32]), 2)
+    ));
 }
 
 #[test]
@@ -69,9 +74,12 @@ fn wrong_tag_leaves_the_decision_to_the_signature() {
         AccountRequest::Submit(Submit { envelope, after: None, incarnation: 1, extensions })
     });
     let issuer = create_issuer(3);
-    let is_tag_valid = |envelope: &Envelope, tag| issuer.is_tag_valid(envelope, tag);
+    let is_tag_valid =
+        |envelope: &Envelope, digest, tag| issuer.is_tag_valid(envelope, digest, tag);
     let results = verify_tagged_batch(FEDERATION, requests.into(), &|_| false, &is_tag_valid);
-    assert_eq!(Vec::from_iter(results.iter().map(Result::is_ok)), [true, false]);
+    let digests = results.map(|result| result.ok().map(|request| request.get_message_digest()));
+    let expected = create_envelope().message.compute_digest();
+    assert_eq!(Vec::from_iter(digests), [Some(Some(expected)), None]);
 }
 
 fn create_envelope() -> Envelope {

@@ -3,7 +3,7 @@
 use std::ops::Range;
 use std::time::Duration;
 
-use vireo_protocol::{AccountId, FlowOperation, PeerMessage, RelayId};
+use vireo_protocol::{AccountId, FlowOperation, PeerMessage, RelayId, Verified};
 use vireo_state::ReadError;
 
 use crate::account::{
@@ -50,8 +50,12 @@ impl StateMachines {
         }
     }
 
-    pub fn handle_input(&mut self, transaction: &mut Transaction<'_>, input: &Input) -> Result {
-        transaction.run_atomically(|transaction| match *input {
+    pub fn handle_input(
+        &mut self,
+        transaction: &mut Transaction<'_>,
+        input: &Verified<Input>,
+    ) -> Result {
+        transaction.run_atomically(|transaction| match **input {
             Input::Request { request_id, account, device, ref request, .. } => handle_request(
                 transaction,
                 &mut self.scheduler,
@@ -60,6 +64,7 @@ impl StateMachines {
                 account,
                 device,
                 request,
+                input.get_message_digest(),
             ),
             Input::Place { request_id, ref placement, ref settings } => self
                 .transfers

@@ -280,7 +280,8 @@ mod tests {
         for (relay, tag) in
             [(create_relay(1), submit.get_home_tag()), (home, submit.get_recipient_tag())]
         {
-            assert!(tag.is_none_or(|tag| find_issuer(relay).is_tag_valid(&submit.envelope, tag)));
+            let (envelope, digest) = (&submit.envelope, submit.envelope.message.compute_digest());
+            assert!(tag.is_none_or(|tag| find_issuer(relay).is_tag_valid(envelope, digest, tag)));
         }
         (submit.extensions.len() - 1, home)
     }

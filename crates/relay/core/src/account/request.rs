@@ -1,7 +1,7 @@
 //! The authorization and dispatch of a device's request.
 
 use vireo_protocol::{
-    AccountId, AccountInfo, AccountRequest, AccountResponse, ApiError, DeviceId, ErrorCode,
+    AccountId, AccountInfo, AccountRequest, AccountResponse, ApiError, DeviceId, Digest, ErrorCode,
 };
 use vireo_state::ReadError;
 
@@ -49,6 +49,7 @@ pub(crate) fn handle_request(
     account: AccountId,
     device: DeviceId,
     request: &AccountRequest,
+    message_digest: Option<Digest>,
 ) -> Result {
     if let AccountRequest::ReadTimeline(read) = *request
         && read.archived
@@ -59,7 +60,9 @@ pub(crate) fn handle_request(
     serve_account(transaction, request_id, account, |account| {
         account.authorize_request(device, request)?;
         match *request {
-            AccountRequest::Submit(ref submit) => scheduler.submit_message(account, device, submit),
+            AccountRequest::Submit(ref submit) => {
+                scheduler.submit_message(account, device, submit, message_digest)
+            }
             AccountRequest::SubmitMany(ref submit) => {
                 scheduler.submit_copies(account, device, submit)
             }

@@ -18,17 +18,20 @@ use crate::transaction::Transaction;
 use crate::{Result, Rule, TrafficClass};
 
 impl Scheduler {
+    /// `digest` is that of the message, if it is known.
     pub fn submit_message(
         &mut self,
         account: &mut AccountTransaction<'_>,
         device: DeviceId,
         submit: &Submit,
+        digest: Option<Digest>,
     ) -> RequestResult {
         submit.envelope.validate()?;
         let message = &submit.envelope.message;
         check_sender((message.flow.sender, message.flow.device), (account.id(), device))?;
-        let (status, saved) =
-            account.apply_submit(submit.clone(), message.compute_digest(), None)?;
+        debug_assert!(digest.is_none_or(|digest| digest == message.compute_digest()));
+        let digest = digest.unwrap_or_else(|| message.compute_digest());
+        let (status, saved) = account.apply_submit(submit.clone(), digest, None)?;
         saved.into_iter().for_each(|saved| self.schedule_message(saved));
         Ok(AccountResponse::Saved(status))
     }

@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 use futures_util::FutureExt;
 use vireo_core::{Context, Host, Input, Output, ParkedInputs, Partition, RuntimeStatus};
 use vireo_protocol::{
-    Envelope, FederationId, InvalidSignature, PeerMessage, Route, Tag, Verified,
+    Digest, Envelope, FederationId, InvalidSignature, PeerMessage, Route, Tag, Verified,
     verify_tagged_batch,
 };
 use vireo_reliability::PendingRequests;
@@ -29,7 +29,7 @@ pub(crate) trait Role: Host {
     fn is_known_route(&self, route: &Route) -> bool;
 
     /// Returns whether `tag` replaces the check of the envelope's signature.
-    fn is_tag_valid(&self, _envelope: &Envelope, _tag: Tag) -> bool {
+    fn is_tag_valid(&self, _envelope: &Envelope, _digest: Digest, _tag: Tag) -> bool {
         false
     }
 
@@ -162,7 +162,7 @@ impl<R: Role> Runner<R> {
             self.role.federation(),
             inputs,
             &|route| self.role.is_known_route(route),
-            &|envelope, tag| self.role.is_tag_valid(envelope, tag),
+            &|envelope, digest, tag| self.role.is_tag_valid(envelope, digest, tag),
         );
         let runtime = RuntimeStatus {
             has_waiting_inputs,
@@ -182,7 +182,7 @@ impl<R: Role> Runner<R> {
         let resumed_inputs = resumed_inputs.into_iter().map(|(input, permit)| (Ok(input), permit));
         let mut inputs = resumed_inputs
             .chain(std::mem::take(&mut self.unhandled_inputs))
-            .chain(inputs.into_iter().zip(permits));
+            .chain(inputs.zip(permits));
         // Only credit waits for the commit. A verdict that did would stop the link's reader.
         let mut handled_permits = Vec::new();
         let deadline = Instant::now() + MAX_HANDLING_TIME;

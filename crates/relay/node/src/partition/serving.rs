@@ -1,5 +1,6 @@
 //! The partitions that serve the relay's own accounts: their status, and the urgency of their commits.
 
+use std::cell::Cell;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
@@ -8,7 +9,7 @@ use tokio::sync::mpsc::UnboundedSender;
 use vireo_core::{AdminResponse, Output, Rule, RuntimeStatus};
 use vireo_link::get_min_window_bytes;
 use vireo_protocol::{
-    Envelope, FederationId, PeerMessage, PullResult, Route, Tag, Timestamp, Verdict,
+    Digest, Envelope, FederationId, PeerMessage, PullResult, Route, Tag, Timestamp, Verdict,
 };
 use vireo_storage::{Urgency, Writer};
 
@@ -25,6 +26,8 @@ pub(crate) struct ServingRole {
     pub(super) last_peer: LastPeer,
     /// Of the current batch, by [`Rule`]. All partitions share the metric's counters.
     pub(super) rule_counts: [u32; Rule::ALL.len()],
+    /// Likewise.
+    accepted_tag_count: Cell<u64>,
     /// The uptime until which an open relay does not read its directory record again.
     next_closing_check_at: Duration,
     /// As of the current batch.
@@ -45,6 +48,7 @@ impl ServingRole {
             partition_index,
             last_peer: LastPeer::default(),
             rule_counts: [0; _],
+            accepted_tag_count: Cell::new(0),
             next_closing_check_at: Duration::ZERO,
             has_lease: false,
             export_damage: DamagePeriod::default(),
@@ -117,10 +121,9 @@ impl Role for ServingRole {
         self.leader.relay.routes.get_route(route.account) == Some(*route)
     }
 
-    fn is_tag_valid(&self, envelope: &Envelope, tag: Tag) -> bool {
-        let relay = &self.leader.relay;
-        let is_valid = relay.tag_issuer.is_tag_valid(envelope, tag);
-        relay.metrics.accepted_tags.inc_by(is_valid.into());
+    fn is_tag_valid(&self, envelope: &Envelope, digest: Digest, tag: Tag) -> bool {
+        let is_valid = self.leader.relay.tag_issuer.is_tag_valid(envelope, digest, tag);
+        self.accepted_tag_count.update(|count| count + u64::from(is_valid));
         is_valid
     }
 
@@ -157,6 +160,7 @@ impl Role for ServingRole {
         for (count, counter) in counts.filter(|(count, _)| **count > 0) {
             counter.inc_by(std::mem::take(count).into());
         }
+        self.leader.relay.metrics.accepted_tags.inc_by(self.accepted_tag_count.take());
         answer_queue_listings(&mut batch);
         // `Damaged` cancels the move or starts a recovery. Without it, the destination pulls again.
         batch.outputs.retain(|output| !(is_damage_report(output) && self.expects_repair()));
