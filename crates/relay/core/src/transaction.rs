@@ -49,6 +49,17 @@ pub(crate) struct DeferredChanges {
     pub needs_read_retry: bool,
 }
 
+/// The extent of a transaction's effects at one time.
+pub(crate) struct Savepoint {
+    output_count: usize,
+    counter_write_count: usize,
+    key_count: usize,
+    timer_count: usize,
+    lookup_count: usize,
+    rule_count: usize,
+    needs_read_retry: bool,
+}
+
 impl Transaction<'_> {
     pub fn reborrow(&mut self) -> Transaction<'_> {
         Transaction {
@@ -75,27 +86,45 @@ impl Transaction<'_> {
     /// `handler` must change its own volatile state only after its last read.
     pub fn run_atomically<T>(&mut self, handler: impl FnOnce(&mut Self) -> Result<T>) -> Result<T> {
         self.state.set_savepoint();
+        let savepoint = self.create_savepoint();
+        handler(self).inspect_err(|error| self.roll_back(savepoint, error))
+    }
+
+    /// Makes the effects of the running handler final, which therefore must not fail any more.
+    /// [`Self::roll_back`] then reverts only later ones.
+    pub fn advance_savepoint(&mut self) -> Savepoint {
+        self.state.advance_savepoint();
+        self.create_savepoint()
+    }
+
+    /// Reverts the effects since `savepoint`, which must be the latest, and reports damage.
+    pub fn roll_back(&mut self, savepoint: Savepoint, error: &ReadError) {
+        self.state.roll_back();
+        self.accounts.roll_back();
+        self.outputs.truncate(savepoint.output_count);
+        self.counter_writes.truncate(savepoint.counter_write_count);
+        self.deferred.written_keys.iter_mut().for_each(|keys| keys.truncate(savepoint.key_count));
+        self.deferred.timers.truncate(savepoint.timer_count);
+        self.deferred.lookups.truncate(savepoint.lookup_count);
+        self.deferred.rules.truncate(savepoint.rule_count);
+        if *error == ReadError::NotCached {
+            self.deferred.needs_read_retry = savepoint.needs_read_retry;
+        } else {
+            self.outputs.push(Output::Damage(error.clone()));
+        }
+    }
+
+    fn create_savepoint(&mut self) -> Savepoint {
         self.accounts.set_savepoint();
-        let (output_count, counter_write_count) = (self.outputs.len(), self.counter_writes.len());
-        let DeferredChanges { written_keys, timers, lookups, rules, .. } = &*self.deferred;
-        let needed_read_retry = self.deferred.needs_read_retry;
-        let key_count = written_keys.as_ref().map_or(0, Vec::len);
-        let (timer_count, lookup_count, rule_count) = (timers.len(), lookups.len(), rules.len());
-        handler(self).inspect_err(|error| {
-            self.state.roll_back();
-            self.accounts.roll_back();
-            self.outputs.truncate(output_count);
-            self.counter_writes.truncate(counter_write_count);
-            self.deferred.written_keys.iter_mut().for_each(|keys| keys.truncate(key_count));
-            self.deferred.timers.truncate(timer_count);
-            self.deferred.lookups.truncate(lookup_count);
-            self.deferred.rules.truncate(rule_count);
-            if *error == ReadError::NotCached {
-                self.deferred.needs_read_retry = needed_read_retry;
-            } else {
-                self.outputs.push(Output::Damage(error.clone()));
-            }
-        })
+        Savepoint {
+            output_count: self.outputs.len(),
+            counter_write_count: self.counter_writes.len(),
+            key_count: self.deferred.written_keys.as_ref().map_or(0, Vec::len),
+            timer_count: self.deferred.timers.len(),
+            lookup_count: self.deferred.lookups.len(),
+            rule_count: self.deferred.rules.len(),
+            needs_read_retry: self.deferred.needs_read_retry,
+        }
     }
 
     pub fn record_rule(&mut self, rule: Rule) {

@@ -72,8 +72,13 @@ pub trait State {
     /// Removes `key`, if it is present.
     fn delete(&mut self, keyspace: Keyspace, key: &[u8]);
 
-    /// Replaces the savepoint with the current state.
+    /// Replaces the savepoint with the current state, and starts the writes of another input.
     fn set_savepoint(&mut self);
+
+    /// Like `set_savepoint`, but the next writes belong to the same input as the previous ones.
+    fn advance_savepoint(&mut self) {
+        self.set_savepoint();
+    }
 
     /// Reverts every write since the last `set_savepoint`.
     fn roll_back(&mut self);

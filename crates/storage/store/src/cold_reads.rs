@@ -206,6 +206,10 @@ impl State for NonBlockingWriter {
         self.writer.set_savepoint();
     }
 
+    fn advance_savepoint(&mut self) {
+        self.writer.advance_savepoint();
+    }
+
     fn roll_back(&mut self) {
         self.writer.roll_back();
     }

@@ -260,6 +260,10 @@ impl State for Writer {
         self.uncommitted.set_savepoint();
     }
 
+    fn advance_savepoint(&mut self) {
+        self.uncommitted.advance_savepoint();
+    }
+
     fn roll_back(&mut self) {
         self.uncommitted.roll_back(|keyspace, key| {
             let layers = self.queue.0.reader.layers.load();

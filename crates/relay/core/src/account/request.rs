@@ -8,7 +8,7 @@ use vireo_state::ReadError;
 use super::{AccountTransaction, HostingState, create_moving_error, create_unauthorized_error};
 use crate::lookup::Purpose;
 use crate::placement::Transfers;
-use crate::sender::Scheduler;
+use crate::sender::{SavedMessage, Scheduler};
 use crate::transaction::Transaction;
 use crate::{RequestId, Result};
 
@@ -57,11 +57,17 @@ pub(crate) fn handle_request(
         let result = transaction.read_archive(account, device, read);
         return send_result(transaction, request_id, result);
     }
-    serve_account(transaction, request_id, account, |account| {
+    let execute_request = |account: &mut AccountTransaction<'_>,
+                           scheduler: &mut Scheduler,
+                           saved_message: &mut Option<SavedMessage>|
+     -> RequestResult {
         account.authorize_request(device, request)?;
         match *request {
             AccountRequest::Submit(ref submit) => {
-                scheduler.submit_message(account, device, submit, message_digest)
+                let status;
+                (status, *saved_message) =
+                    account.submit_message(device, submit, message_digest)?;
+                Ok(AccountResponse::Saved(status))
             }
             AccountRequest::SubmitMany(ref submit) => {
                 scheduler.submit_copies(account, device, submit)
@@ -112,6 +118,16 @@ pub(crate) fn handle_request(
                 account.handle_attachment_request(request, transfers.is_exporting(account.storage))
             }
         }
+    };
+    open_active_account(transaction, request_id, account, |account| {
+        let mut saved_message = None;
+        let result = execute_request(account, scheduler, &mut saved_message);
+        send_result(&mut account.transaction, request_id, result)?;
+        // This may resolve the message, which the device must learn after the reply.
+        if let Some(message) = saved_message {
+            scheduler.finish_submit(account, message);
+        }
+        Ok(())
     })
 }
 
@@ -122,13 +138,21 @@ pub(super) fn serve_account(
     account: AccountId,
     handler: impl FnOnce(&mut AccountTransaction<'_>) -> RequestResult,
 ) -> Result {
+    open_active_account(transaction, request_id, account, |account| {
+        let result = handler(account);
+        send_result(&mut account.transaction, request_id, result)
+    })
+}
+
+/// Runs `handler` if the account is active, and otherwise replies with the cause.
+fn open_active_account(
+    transaction: &mut Transaction<'_>,
+    request_id: RequestId,
+    account: AccountId,
+    handler: impl FnOnce(&mut AccountTransaction<'_>) -> Result,
+) -> Result {
     let result = match transaction.get_hosting_state(account)? {
-        HostingState::Active(hosting) => {
-            return transaction.with_account(hosting, |account| {
-                let result = handler(account);
-                send_result(&mut account.transaction, request_id, result)
-            });
-        }
+        HostingState::Active(hosting) => return transaction.with_account(hosting, handler),
         HostingState::Moving => Err(create_moving_error().into()),
         HostingState::Moved(route) => Err(ApiError::new_moved(*route).into()),
         HostingState::Unknown => {

@@ -19,4 +19,5 @@ mod withdrawal;
 
 pub(crate) use outbox::Outbox;
 pub(crate) use scheduler::Scheduler;
+pub(crate) use submit::SavedMessage;
 pub(crate) use verdict::handle_retire;

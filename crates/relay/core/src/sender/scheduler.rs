@@ -343,6 +343,15 @@ impl Scheduler {
         !self.get_class_queue(peer, class).ready_flows.is_empty()
     }
 
+    pub(super) fn is_only_ready_flow(
+        &mut self,
+        id: OutboxId,
+        peer: RelayId,
+        class: TrafficClass,
+    ) -> bool {
+        self.get_class_queue(peer, class).ready_flows == [id]
+    }
+
     pub(super) fn pop_ready_flow(
         &mut self,
         peer: RelayId,

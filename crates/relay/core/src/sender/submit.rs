@@ -2,8 +2,8 @@
 
 use vireo_protocol::limits::MAX_CLOCK_SKEW;
 use vireo_protocol::{
-    AccountId, AccountResponse, ApiError, Blob, DeviceId, Digest, ErrorCode, Message, MessageKey,
-    MessageStatus, RelayId, Submit, SubmitMany,
+    AccountId, AccountResponse, ApiError, Blob, DeviceId, Digest, Envelope, ErrorCode, Message,
+    MessageKey, MessageStatus, Submit, SubmitMany, Tag,
 };
 
 use super::outbox::{Outbox, OutboxMessage};
@@ -13,27 +13,24 @@ use crate::account::{
     AccountTransaction, RequestError, RequestResult, create_closed_error, create_disk_full_error,
     separate_refusal,
 };
-use crate::store::{BodyReference, KeyRecord, OutboxExtension, OutboxId, OutboxRow, parse_field};
+use crate::store::{
+    BodyReference, KeyRecord, OutboxExtension, OutboxId, OutboxRow, OutgoingFlow, parse_field,
+};
 use crate::transaction::Transaction;
 use crate::{Result, Rule, TrafficClass};
 
 impl Scheduler {
-    /// `digest` is that of the message, if it is known.
-    pub fn submit_message(
-        &mut self,
-        account: &mut AccountTransaction<'_>,
-        device: DeviceId,
-        submit: &Submit,
-        digest: Option<Digest>,
-    ) -> RequestResult {
-        submit.envelope.validate()?;
-        let message = &submit.envelope.message;
-        check_sender((message.flow.sender, message.flow.device), (account.id(), device))?;
-        debug_assert!(digest.is_none_or(|digest| digest == message.compute_digest()));
-        let digest = digest.unwrap_or_else(|| message.compute_digest());
-        let (status, saved) = account.apply_submit(submit.clone(), digest, None)?;
-        saved.into_iter().for_each(|saved| self.schedule_message(saved));
-        Ok(AccountResponse::Saved(status))
+    /// Schedules the message of [`AccountTransaction::submit_message`], transmits it if it is next, and
+    /// stores its flow. It follows the handler's last read.
+    pub fn finish_submit(&mut self, account: &mut AccountTransaction<'_>, saved: SavedMessage) {
+        let saved_flow = saved.flow.clone();
+        let mut outbox = Outbox { account, id: saved.id, flow: saved_flow.clone() };
+        self.schedule_message(saved);
+        self.serve_if_next(&mut outbox);
+        // A turn that changes the flow also stores it.
+        if outbox.flow == saved_flow {
+            outbox.account.transaction.write_row(&outbox.id.flow_key(), &saved_flow);
+        }
     }
 
     /// Applies the rules to each copy in turn, and stores the body once for those that are saved.
@@ -53,10 +50,13 @@ impl Scheduler {
         {
             let key = body_key.unwrap_or(submit.envelope.message.key);
             let body = BodyReference { key, byte_count: request.body.byte_count() as u32 };
-            let result = account.apply_submit(submit, digest, Some((body, &copy.part)));
+            let result = account.apply_submit(&submit, digest, Some((body, &copy.part)));
             results.push(separate_refusal(result)?.map(|(status, saved)| {
-                body_key = body_key.or(saved.is_some().then_some(key));
-                saved_copies.extend(saved);
+                if let Some(saved) = saved {
+                    account.transaction.write_row(&saved.id.flow_key(), &saved.flow);
+                    body_key = Some(key);
+                    saved_copies.push(saved);
+                }
                 status
             }));
         }
@@ -69,7 +69,8 @@ impl Scheduler {
 
     /// Changes volatile state, so it follows the handler's last read.
     fn schedule_message(&mut self, saved: SavedMessage) {
-        let SavedMessage { id, peer, pending_count, message } = saved;
+        let SavedMessage { id, flow, message } = saved;
+        let (peer, pending_count) = (flow.peer(), flow.pending_count);
         self.load_flow(id, peer, TrafficClass::Live, pending_count == 1);
         self.change_unsent(id, |unsent, in_flight_count| {
             unsent.record_submit(message, pending_count, in_flight_count)
@@ -77,11 +78,11 @@ impl Scheduler {
     }
 }
 
-/// A message that rule 8 has saved, with the state of its flow afterwards.
-struct SavedMessage {
+/// A message that rule 8 has saved, with the state of its flow afterwards, which the caller stores.
+#[must_use]
+pub(crate) struct SavedMessage {
     id: OutboxId,
-    peer: RelayId,
-    pending_count: u64,
+    flow: OutgoingFlow,
     message: UnsentMessage,
 }
 
@@ -89,15 +90,29 @@ struct SavedMessage {
 type CopyContent<'c> = (BodyReference, &'c Blob);
 
 impl AccountTransaction<'_> {
+    /// `digest` is that of the message, if it is known. Pass a saved one to [`Scheduler::finish_submit`].
+    pub fn submit_message(
+        &mut self,
+        device: DeviceId,
+        submit: &Submit,
+        digest: Option<Digest>,
+    ) -> Result<(MessageStatus, Option<SavedMessage>), RequestError> {
+        submit.envelope.validate()?;
+        let message = &submit.envelope.message;
+        check_sender((message.flow.sender, message.flow.device), (self.id(), device))?;
+        debug_assert!(digest.is_none_or(|digest| digest == message.compute_digest()));
+        self.apply_submit(submit, digest.unwrap_or_else(|| message.compute_digest()), None)
+    }
+
     /// Applies the first matching rule of Submit. The numbers are those of `docs/protocol.md`.
     fn apply_submit(
         &mut self,
-        submit: Submit,
+        submit: &Submit,
         digest: Digest,
         copy: Option<CopyContent<'_>>,
     ) -> Result<(MessageStatus, Option<SavedMessage>), RequestError> {
         let tag = submit.get_recipient_tag();
-        let (Submit { envelope, after, incarnation, .. }, account) = (submit, self);
+        let (&Submit { ref envelope, after, incarnation, .. }, account) = (submit, self);
         let (key, digest) = (envelope.message.key, parse_field(&digest.0, 0)?);
 
         // 1. An earlier incarnation may have saved and resolved the key, and its records are lost.
@@ -148,31 +163,31 @@ impl AccountTransaction<'_> {
             account.admit_messages(1, u32::from(last_key == MessageKey::MIN))?;
         }
         // 8.
-        let message = OutboxMessage { envelope, tag, body_key: copy.map(|(body, _)| body.key) };
-        outbox.save_message(&message, digest, copy)?;
+        let envelope = outbox.save_message(envelope.clone(), tag, digest, copy)?;
         outbox.account.transaction.record_rule(Rule::SubmitSaved);
-        let Outbox { id, ref flow, .. } = outbox;
-        let message = UnsentMessage { envelope: message, digest: Some(digest) };
-        let saved =
-            SavedMessage { id, peer: flow.peer(), pending_count: flow.pending_count, message };
-        Ok((MessageStatus::Pending, Some(saved)))
+        let message = UnsentMessage { envelope, digest: Some(digest) };
+        Ok((
+            MessageStatus::Pending,
+            Some(SavedMessage { id: outbox.id, flow: outbox.flow, message }),
+        ))
     }
 }
 
 impl Outbox<'_, '_> {
     fn save_message(
         &mut self,
-        envelope: &OutboxMessage,
+        envelope: Envelope,
+        tag: Option<Tag>,
         digest: [u8; 12],
         copy: Option<CopyContent<'_>>,
-    ) -> Result {
-        let (id, key) = (self.id, envelope.message.key);
-        let extensions = envelope.tag.map(OutboxExtension::Tag).into_iter().collect();
-        let mut row = OutboxRow { stored_envelope: envelope.envelope.clone(), extensions };
-        if let Some((body, part)) = copy {
-            row.stored_envelope.message.ciphertext = part.clone();
+    ) -> Result<OutboxMessage> {
+        let (id, key, byte_count) = (self.id, envelope.message.key, envelope.byte_count());
+        let extensions = tag.map(OutboxExtension::Tag).into_iter().collect();
+        let mut row = OutboxRow { stored_envelope: envelope, extensions };
+        let whole_ciphertext = copy.map(|(body, part)| {
             row.extensions.0.push(OutboxExtension::SharedBody(body));
-        }
+            std::mem::replace(&mut row.stored_envelope.message.ciphertext, part.clone())
+        });
         if self.flow.pending_count == 0 {
             self.adopt_cached_route();
             self.account.transaction.insert_row(&id.queue_key(self.flow.peer()), &id.flow.sender);
@@ -184,16 +199,17 @@ impl Outbox<'_, '_> {
         let record = KeyRecord { digest, status: MessageStatus::Pending, retain_until: None };
         transaction.insert_row(&id.storage.key_record_key(key), &record);
         transaction.insert_row(&id.outbox_key(key), &row);
-        transaction.write_row(&id.flow_key(), &self.flow);
         transaction.adjust_counters(id.flow.sender, 0, 1)?;
         header.highest_key = header.highest_key.max(key);
         header.outbox_count += 1;
-        header.outbox_bytes += envelope.byte_count() as u64;
+        header.outbox_bytes += byte_count as u64;
 
         let deadline = key.deadline(transaction.config.delivery_window);
         self.schedule_expiry(key);
         self.account.schedule_collection(deadline);
-        Ok(())
+        let mut envelope = row.stored_envelope;
+        envelope.message.ciphertext = whole_ciphertext.unwrap_or(envelope.message.ciphertext);
+        Ok(OutboxMessage { envelope, tag, body_key: copy.map(|(body, _)| body.key) })
     }
 }
 

@@ -67,18 +67,46 @@ impl Scheduler {
                 return flow_count;
             }
             if let Some(id) = self.pop_ready_flow(peer, class) {
-                match transaction.run_atomically(|transaction| {
-                    self.serve_flow(transaction, id, peer, link_state)
-                }) {
-                    Ok(()) => {}
-                    Err(ReadError::NotCached) => drop(self.parked_flows.insert(id)),
-                    Err(ReadError::Damaged(_)) => self.evict_flow(id),
-                }
+                transaction
+                    .run_atomically(|transaction| {
+                        self.serve_flow(transaction, id, peer, link_state)
+                    })
+                    .unwrap_or_else(|error| self.suspend_flow(id, &error));
             }
             flow_count += 1;
         }
         self.mark_runnable(peer, class);
         flow_count
+    }
+
+    /// Gives a flow its turn within the handler that has opened it, if it would be the next of its peer
+    /// anyway. That saves opening it again, and a write of its row. It follows the handler's last read.
+    pub(super) fn serve_if_next(&mut self, outbox: &mut Outbox<'_, '_>) {
+        let (id, peer, class) = (outbox.id, outbox.flow.peer(), TrafficClass::Live);
+        let transaction = &mut outbox.account.transaction;
+        let is_next = OutgoingFlow::is_relay(peer)
+            && self.is_only_ready_flow(id, peer, class)
+            && transaction.host.get_link_state(peer) == LinkState::Up
+            && self.check_credit(transaction, peer, class)
+            && self.pop_ready_flow(peer, class).is_some();
+        if !is_next {
+            return;
+        }
+        let savepoint = transaction.advance_savepoint();
+        let decoded_rows = (outbox.account.header.clone(), outbox.flow.clone());
+        if let Err(error) = self.serve_outbox(outbox, LinkState::Up) {
+            outbox.account.transaction.roll_back(savepoint, &error);
+            (outbox.account.header, outbox.flow) = decoded_rows;
+            self.suspend_flow(id, &error);
+        }
+    }
+
+    /// Handles the failed read of a turn that has been reverted.
+    fn suspend_flow(&mut self, id: OutboxId, error: &ReadError) {
+        match error {
+            ReadError::NotCached => drop(self.parked_flows.insert(id)),
+            ReadError::Damaged(_) => self.evict_flow(id),
+        }
     }
 
     fn serve_flow(

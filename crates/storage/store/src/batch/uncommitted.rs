@@ -23,6 +23,8 @@ pub(crate) struct UncommittedWrites {
     writes: Vec<Write>,
     /// The length of `writes` at the savepoint.
     savepoint_count: usize,
+    /// The index in `writes` of the current input's first write.
+    input_index: usize,
     /// The number of leading `writes` that are in the memtable.
     stored_count: usize,
     /// Has the bit of the key of each unstored write.
@@ -36,7 +38,7 @@ struct Write {
     value: Range<usize>,
     keyspace: Keyspace,
     kind: OperationKind,
-    /// The write is the first after a savepoint.
+    /// The write is the first of an input.
     starts_input: bool,
     /// A later write has the same key.
     is_replaced: bool,
@@ -57,7 +59,7 @@ impl UncommittedWrites {
             value: self.encoded.len() - operation.value.len()..self.encoded.len(),
             keyspace: operation.keyspace,
             kind: operation.kind,
-            starts_input: index == self.savepoint_count,
+            starts_input: index == self.input_index,
             is_replaced: false,
             replaced_index: None,
         });
@@ -117,10 +119,15 @@ impl UncommittedWrites {
         self.encoded.shrink_to(MAX_RETAINED_BYTES);
         self.writes.clear();
         self.writes.shrink_to(MAX_RETAINED_WRITES);
-        (self.savepoint_count, self.stored_count) = (0, 0);
+        (self.savepoint_count, self.input_index, self.stored_count) = (0, 0, 0);
     }
 
     pub fn set_savepoint(&mut self) {
+        self.input_index = self.writes.len();
+        self.advance_savepoint();
+    }
+
+    pub fn advance_savepoint(&mut self) {
         self.savepoint_count = self.writes.len();
     }
 
