@@ -164,7 +164,7 @@ impl Writer {
             let writes =
                 pending.lock_memtable(&layers.memtable, |rows| rows.lock_writes(operations));
             let create_id = |index| WriteId {
-                writer: self.applied_commit.clone(),
+                writer: &self.applied_commit,
                 commit_number: self.commit_count + 1,
                 write_index: first_index + index as u32,
             };

@@ -1,11 +1,13 @@
 //! A shard's changes since the last checkpoint started, pending writes included.
 
+use std::sync::Arc;
+
 use vireo_state::Keyspace;
 
 use super::frozen::FrozenRows;
 use super::key_order::{KeyOrder, ShardRange};
 use super::row_table::{Header, RowId, RowTable, Version};
-use super::undo_log::{Observer, StoredValue, UndoLog, UndoRecord, WriteId};
+use super::undo_log::{AppliedCommit, Observer, StoredValue, UndoLog, UndoRecord, WriteId};
 use crate::batch::{Operation, OperationKind};
 
 #[derive(Default)]
@@ -19,7 +21,7 @@ pub(super) struct ActiveRows {
 
 /// A pending write that has been removed from its rows.
 pub(super) struct RemovedWrite {
-    id: WriteId,
+    id: WriteId<Arc<AppliedCommit>>,
     kind: OperationKind,
     keyspace: Keyspace,
     key_hash: u32,
@@ -40,15 +42,14 @@ impl ActiveRows {
         &mut self,
         operation: &Operation<'_>,
         key_hash: u32,
-        id: WriteId,
+        id: WriteId<&Arc<AppliedCommit>>,
     ) -> Option<u32> {
         self.undo_log.remove_applied_records(&mut self.unreported_bytes);
         let &Operation { kind, keyspace, value, .. } = operation;
         let (row, mut header) = self.open_row(operation, key_hash);
         let table = &mut self.tables[keyspace as usize];
-        let previous_id = self.undo_log.get_record(header.undo_number).map(|record| &record.id);
-        let replaced_index =
-            previous_id.filter(|other| other.has_commit_of(&id)).map(|other| other.write_index);
+        let replaced_index = self.undo_log.find_write_index(header.undo_number, id);
+        let id = self.undo_log.register_write(id);
         let previous_value = match table.take_long_value(&mut header) {
             Some(value) => StoredValue::Long(value),
             None => self.undo_log.store_short_value(table.get_version(header).value),
@@ -105,6 +106,7 @@ impl ActiveRows {
             let value = table.get_version(header).value.into();
             self.apply_undo_record(&record);
             let UndoRecord { id, kind, keyspace, key_hash, .. } = record;
+            let id = id.with_writer(self.undo_log.get_writer(id).clone());
             RemovedWrite { id, kind, keyspace, key_hash, key, value }
         }));
         // Only their commits would have reported their memory.
@@ -117,7 +119,7 @@ impl ActiveRows {
     pub fn add_removed_writes(&mut self, writes: Vec<RemovedWrite>) {
         for RemovedWrite { id, kind, keyspace, key_hash, key, value } in writes {
             let operation = Operation { kind, keyspace, key: &key, value: &value };
-            self.add_pending_write(&operation, key_hash, id);
+            self.add_pending_write(&operation, key_hash, id.with_writer(&id.writer));
         }
         self.unreported_bytes = 0;
     }

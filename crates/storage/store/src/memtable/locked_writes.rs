@@ -3,11 +3,13 @@
 //! Taking a lock waits for every earlier load. So all shards are locked first, then all rows are
 //! loaded, and only then are they written.
 
+use std::sync::Arc;
+
 use parking_lot::MappedMutexGuard;
 use vireo_state::Keyspace;
 
 use super::active::ActiveRows;
-use super::{Memtable, SHARD_COUNT, Shard, WriteId, get_shard_index};
+use super::{AppliedCommit, Memtable, SHARD_COUNT, Shard, WriteId, get_shard_index};
 use crate::batch::Operation;
 
 /// Their rows fit in the CPU's first cache, and their locks are held for microseconds.
@@ -55,9 +57,9 @@ impl LockedWrites<'_> {
     /// Adds the writes as pending ones, and returns the change of memory. `create_id` takes the index
     /// of an operation. `record_replacement` takes that too, after the `write_index` of the previous
     /// write of its key in the same commit.
-    pub fn add_pending_writes(
+    pub fn add_pending_writes<'w>(
         self,
-        create_id: impl Fn(usize) -> WriteId,
+        create_id: impl Fn(usize) -> WriteId<&'w Arc<AppliedCommit>>,
         mut record_replacement: impl FnMut(u32, usize),
     ) -> isize {
         self.store_writes(|rows, operation, key_hash, index| {

@@ -18,12 +18,17 @@ use crate::batch::OperationKind;
 pub(crate) struct AppliedCommit(pub AtomicU64);
 
 /// Identifies a pending write.
-pub(crate) struct WriteId {
-    pub writer: Arc<AppliedCommit>,
+#[derive(Clone, Copy)]
+pub(crate) struct WriteId<Writer> {
+    pub writer: Writer,
     pub commit_number: u64,
     /// The write's position in its commit.
     pub write_index: u32,
 }
+
+/// An index of [`UndoLog::writers`].
+#[derive(Clone, Copy)]
+pub(super) struct WriterIndex(u32);
 
 /// The writer whose pending writes a read observes, if any.
 pub(crate) type Observer<'a> = Option<&'a Arc<AppliedCommit>>;
@@ -38,10 +43,13 @@ pub(super) struct UndoLog {
     /// The short values of the records, in order, after `removed_value_bytes` of earlier ones.
     values: Vec<u8>,
     removed_value_bytes: usize,
+    /// One for each series of writes by one writer. A reference in each record would cost two atomic
+    /// operations, which wait for all earlier cache misses.
+    writers: Vec<Arc<AppliedCommit>>,
 }
 
 pub(super) struct UndoRecord {
-    pub id: WriteId,
+    pub id: WriteId<WriterIndex>,
     pub kind: OperationKind,
     pub keyspace: Keyspace,
     pub key_hash: u32,
@@ -62,6 +70,28 @@ impl UndoLog {
     pub fn get_next_number(&self) -> u32 {
         let number = self.removed_count as usize + self.records.len() + 1;
         u32::try_from(number).expect("the writes between two checkpoints are bounded")
+    }
+
+    /// Returns `id` in the form that a record of this log stores.
+    #[inline]
+    pub fn register_write(&mut self, id: WriteId<&Arc<AppliedCommit>>) -> WriteId<WriterIndex> {
+        if self.writers.last().is_none_or(|writer| !Arc::ptr_eq(writer, id.writer)) {
+            self.writers.push(id.writer.clone());
+        }
+        id.with_writer(WriterIndex(self.writers.len() as u32 - 1))
+    }
+
+    #[inline]
+    pub fn get_writer(&self, id: WriteId<WriterIndex>) -> &Arc<AppliedCommit> {
+        &self.writers[id.writer.0 as usize]
+    }
+
+    /// Returns the `write_index` of record `number`, if that belongs to the commit of `id`.
+    #[inline]
+    pub fn find_write_index(&self, number: u32, id: WriteId<&Arc<AppliedCommit>>) -> Option<u32> {
+        let other = self.get_record(number)?.id;
+        (other.commit_number == id.commit_number && Arc::ptr_eq(self.get_writer(other), id.writer))
+            .then_some(other.write_index)
     }
 
     /// Copies the previous `value` of the next record.
@@ -95,7 +125,7 @@ impl UndoLog {
         let first_number = std::mem::replace(&mut self.removed_count, last_number) + 1;
         let records = (first_number..).zip(self.records.drain(..));
         let records = records.filter_map(|(number, record)| Some((number, record?)));
-        records.filter(|(_, record)| !record.id.is_applied()).collect()
+        records.filter(|(_, record)| !record.id.is_applied(&self.writers)).collect()
     }
 
     /// Also works for a record that has just been taken.
@@ -119,8 +149,8 @@ impl UndoLog {
         observer: Observer<'_>,
     ) -> Version<'a> {
         while let Some(record) = self.get_record(number)
-            && !observer.is_some_and(|writer| record.id.is_of(writer))
-            && !record.id.is_applied()
+            && !observer.is_some_and(|writer| Arc::ptr_eq(self.get_writer(record.id), writer))
+            && !record.id.is_applied(&self.writers)
         {
             (version, number) = (self.get_previous_version(record), record.previous_number);
         }
@@ -130,8 +160,9 @@ impl UndoLog {
     /// Removes the leading records of applied writes, and their long values from `byte_count`.
     #[inline]
     pub fn remove_applied_records(&mut self, byte_count: &mut isize) {
-        let is_obsolete =
-            |record: &mut Option<UndoRecord>| record.as_ref().is_none_or(|it| it.id.is_applied());
+        let is_obsolete = |record: &mut Option<UndoRecord>| {
+            record.as_ref().is_none_or(|it| it.id.is_applied(&self.writers))
+        };
         let mut unused_length = 0;
         while let Some(record) = self.records.pop_front_if(is_obsolete) {
             self.removed_count += 1;
@@ -154,20 +185,16 @@ impl UndoLog {
     }
 }
 
-impl WriteId {
-    /// Returns whether both writes belong to one commit.
+impl<Writer> WriteId<Writer> {
     #[inline]
-    pub(super) fn has_commit_of(&self, other: &Self) -> bool {
-        self.commit_number == other.commit_number && self.is_of(&other.writer)
+    pub(super) fn with_writer<Other>(&self, writer: Other) -> WriteId<Other> {
+        WriteId { writer, commit_number: self.commit_number, write_index: self.write_index }
     }
+}
 
+impl WriteId<WriterIndex> {
     #[inline]
-    fn is_of(&self, writer: &Arc<AppliedCommit>) -> bool {
-        Arc::ptr_eq(&self.writer, writer)
-    }
-
-    #[inline]
-    fn is_applied(&self) -> bool {
-        self.commit_number <= self.writer.0.load(Ordering::Acquire)
+    fn is_applied(self, writers: &[Arc<AppliedCommit>]) -> bool {
+        self.commit_number <= writers[self.writer.0 as usize].0.load(Ordering::Acquire)
     }
 }
