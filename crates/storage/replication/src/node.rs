@@ -174,7 +174,7 @@ impl Node {
             database,
             log: log.clone(),
             snapshot_activity,
-            status: self.signals.status.subscribe(),
+            signals: self.signals.clone(),
         };
         let config = Arc::new(self.config.build_raft_config());
         let raft = Raft::new(key.node_id, config, network, log.clone(), state_machine).await;

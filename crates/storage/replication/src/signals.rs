@@ -1,6 +1,6 @@
 //! The values that a replica and its user exchange.
 
-use std::sync::atomic::AtomicU8;
+use std::sync::atomic::{AtomicBool, AtomicU8};
 
 use tokio::sync::watch;
 
@@ -14,6 +14,8 @@ pub(crate) struct Signals {
     pub applied: watch::Sender<()>,
     /// See [`crate::Replica::set_impairment`].
     pub impairment: AtomicU8,
+    /// Whether this node leads with a damaged store, and no other voter has an intact one.
+    pub has_no_intact_voter: AtomicBool,
     /// Why the replica has stopped.
     pub stop_reason: tokio::sync::SetOnce<ReplicationError>,
 }

@@ -37,7 +37,7 @@ pub use database::{
     Position, Reader, Snapshot, Statistics,
 };
 pub use directory_lock::DirectoryLock;
-pub use engine::{ImageFile, PAGE_BYTES, PageRange, PartialFiles};
+pub use engine::{DamageHandling, ImageFile, PAGE_BYTES, PageRange, PartialFiles};
 pub use error::{CommitError, StoreError};
 pub use file_tree::{move_tree, remove_tree};
 pub use files::{

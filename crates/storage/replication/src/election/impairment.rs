@@ -22,7 +22,7 @@ use crate::{Member, Role};
 pub(crate) struct Impairment {
     /// See [`crate::Replica::set_impairment`].
     level: u8,
-    /// A damaged store fails reads, and cannot be sent as a snapshot.
+    /// A damaged store fails reads, and is sent as a snapshot only if no voter has an intact one.
     is_damaged: bool,
 }
 
@@ -36,10 +36,18 @@ impl Impairment {
 /// Runs while this node leads.
 pub(crate) async fn resign_while_impaired(node: &Node, running: &RunningNode) -> Infallible {
     let mut check_count = 0;
+    node.signals.has_no_intact_voter.store(false, Relaxed);
     loop {
         sleep(CHECK_INTERVAL).await;
         let impairment = Impairment::from_node(node);
-        let successor = find_successor(node, running, impairment).await;
+        let mut voters = Vec::new();
+        if impairment != Impairment::default() {
+            voters = query_voters(node, running).await;
+        }
+        let has_no_intact_voter =
+            impairment.is_damaged && voters.iter().all(Voter::lacks_intact_store);
+        node.signals.has_no_intact_voter.store(has_no_intact_voter, Relaxed);
+        let successor = select_successor(voters, impairment);
         check_count = if successor.is_some() { check_count + 1 } else { 0 };
         if let Some(Member { node_id, address, .. }) = successor
             && check_count == REQUIRED_CHECK_COUNT
@@ -54,26 +62,44 @@ pub(crate) async fn resign_while_impaired(node: &Node, running: &RunningNode) ->
     }
 }
 
-/// Returns the least impaired voter that answers, if its impairment is below `own_impairment`.
-async fn find_successor(
-    node: &Node,
-    running: &RunningNode,
-    own_impairment: Impairment,
-) -> Option<Member> {
-    if own_impairment == Impairment::default() {
-        return None;
+/// Another voter, and what it has answered.
+struct Voter {
+    member: Member,
+    /// Whether it replicates, but lacks committed entries that the leader's log no longer has.
+    needs_snapshot: bool,
+    impairment: Option<Impairment>,
+}
+
+impl Voter {
+    /// A voter that is unreachable, or that can still catch up, may have the damaged rows.
+    fn lacks_intact_store(&self) -> bool {
+        self.needs_snapshot || self.impairment.is_some_and(|impairment| impairment.is_damaged)
     }
+}
+
+async fn query_voters(node: &Node, running: &RunningNode) -> Vec<Voter> {
     let (metrics, mut voters) = (running.get_metrics(), list_members(&running.get_membership()));
-    voters.retain(|member| {
-        member.role == Role::Voter
-            && member.node_id != running.key.node_id
-            && running.is_responsive(&metrics, member.node_id)
-    });
-    let answers = join_all(voters.into_iter().map(|voter| async move {
-        Some((node.connector.fetch_impairment(&voter.address).await.ok()?, voter))
-    }));
-    let (impairment, voter) = answers.await.into_iter().flatten().min_by_key(|answer| answer.0)?;
-    (impairment < own_impairment).then_some(voter)
+    voters.retain(|member| member.role == Role::Voter && member.node_id != running.key.node_id);
+    let query_voter = async |member: Member| {
+        if !running.is_responsive(&metrics, member.node_id) {
+            return Voter { member, needs_snapshot: false, impairment: None };
+        }
+        let matched = metrics.replication.as_ref().and_then(|ids| *ids.get(&member.node_id)?);
+        let impairment = node.connector.fetch_impairment(&member.address).await.ok();
+        Voter {
+            member,
+            needs_snapshot: impairment.is_none() && matched < metrics.purged,
+            impairment,
+        }
+    };
+    join_all(voters.into_iter().map(query_voter)).await
+}
+
+/// Returns the least impaired voter that has answered, if its impairment is below `own_impairment`.
+fn select_successor(voters: Vec<Voter>, own_impairment: Impairment) -> Option<Member> {
+    let answers = voters.into_iter().filter_map(|voter| Some((voter.impairment?, voter.member)));
+    let (impairment, member) = answers.min_by_key(|answer| answer.0)?;
+    (impairment < own_impairment).then_some(member)
 }
 
 const CHECK_INTERVAL: Duration = Duration::from_secs(1);

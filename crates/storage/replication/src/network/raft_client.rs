@@ -4,6 +4,7 @@ use std::error::Error;
 use std::future::ready;
 use std::io;
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -18,15 +19,14 @@ use openraft::raft::{
 };
 use openraft::{EntryPayload, RaftNetworkFactory, RaftNetworkV2};
 use tokio::sync::mpsc;
-use tokio::sync::watch;
 use tokio::task::spawn_blocking;
-use vireo_storage::{Database, OpenImage, Position};
+use vireo_storage::{DamageHandling, Database, OpenImage, Position};
 
 use super::client::{Client, Connector, TimedRequest};
 use super::message::{Append, RaftRequest, Request, Response};
-use crate::Status;
 use crate::log::RaftLog;
 use crate::retention::SnapshotActivity;
+use crate::signals::Signals;
 use crate::state_machine::{Snapshot, SnapshotData, decode_snapshot_meta};
 use crate::types::{Addresses, GroupId, NodeId, NodeKey, Types, Vote};
 
@@ -37,7 +37,7 @@ pub(crate) struct RaftClientFactory {
     pub database: Database,
     pub log: RaftLog,
     pub snapshot_activity: Arc<SnapshotActivity>,
-    pub status: watch::Receiver<Status>,
+    pub signals: Arc<Signals>,
 }
 
 impl RaftNetworkFactory<Types> for RaftClientFactory {
@@ -83,7 +83,7 @@ impl RaftClientFactory {
             RaftRequest::Append(Append {
                 request,
                 first_index: self.log.get_first_index(),
-                has_quorum: self.status.borrow().leader.is_some(),
+                has_quorum: self.signals.status.borrow().leader.is_some(),
             }),
             byte_count,
         )
@@ -108,8 +108,13 @@ impl RaftClient {
         expect_ready_for_chunk(self.send_request(RaftRequest::ProbeSnapshot, 0).await)?;
         let _activity = self.factory.snapshot_activity.start_transfer();
         let database = self.factory.database.clone();
-        let source =
-            spawn_blocking(move || database.open_image()).await?.map_err(io::Error::other)?;
+        let damage = match self.factory.signals.has_no_intact_voter.load(Relaxed) {
+            true => DamageHandling::Copy,
+            false => DamageHandling::Fail,
+        };
+        let source = spawn_blocking(move || database.open_image_with(damage))
+            .await?
+            .map_err(io::Error::other)?;
         let (image, metadata) = (Box::new(source.image.clone()), source.metadata.clone());
         let meta =
             decode_snapshot_meta(&Position { index: image.index, metadata: metadata.clone() })?;

@@ -250,3 +250,26 @@ async fn configuration_must_match_the_data_directory() {
     group.assert_start_fails(1, "holds the data of an unreplicated node").await;
     group.assert_start_fails(1, "replication enable").await;
 }
+
+#[tokio::test]
+async fn group_grows_from_its_only_copy_although_that_has_a_damaged_byte() {
+    let mut group = Group::new(2);
+    let config = group.options[0].replication.take().unwrap();
+    group.start_nodes([0]).await;
+    group.write_rows(5).await;
+    let term = group.replicas[&0].wait_for_term().await.unwrap();
+    let mut writer = term.commit_queue().create_writer();
+    writer.put(Keyspace::Timelines, b"damaged", vec![7; 1000].into());
+    writer.commit(Urgency::Immediate).await.unwrap();
+    group.replicas[&0].database().write_checkpoint().unwrap();
+    let blobs = group.options[0].data_directory.join("tables-0/timelines/blobs");
+    let path = std::fs::read_dir(blobs).unwrap().next().unwrap().unwrap().path();
+    let mut content = std::fs::read(&path).unwrap();
+    content[500] ^= 1;
+    std::fs::write(&path, content).unwrap();
+
+    group.replicas[&0].enable_replication(config).await.unwrap();
+    group.start_nodes([1]).await;
+    group.verify_rows().await;
+    assert!(group.replicas[&1].database().reader().get(Keyspace::Timelines, b"damaged").is_err());
+}

@@ -28,13 +28,15 @@ impl Database {
 
     /// Moves the store in `directory`, which cannot be opened, to its subdirectory `damaged`. The
     /// next [`Self::open`] creates an empty one. After a crash it finds damage again.
+    ///
+    /// If `damaged` has an earlier store, that stays, and this one replaces `damaged/latest`.
     pub fn move_damaged_files(directory: &Path) -> Result<(), StoreError> {
         let _lock = DirectoryLock::acquire(directory)?;
-        let (manifest, destination) =
-            (directory.join(FILE_NAME), directory.join(DAMAGED_DIRECTORY_NAME));
-        create_directory(&destination)?;
+        let manifest = directory.join(FILE_NAME);
         // An unreadable manifest has nothing to keep.
-        if let Some(content) = fs::read(&manifest).ok().filter(|content| !content.is_empty()) {
+        let content = fs::read(&manifest).ok().filter(|content| !content.is_empty());
+        let destination = prepare_destination(directory, content.is_none())?;
+        if let Some(content) = content {
             write_durably(&destination.join(FILE_NAME), &content)?;
         }
         // An empty manifest is damage, so no start opens a part of the store.
@@ -59,6 +61,24 @@ impl Database {
     }
 }
 
+/// Creates the directory for the damaged store in `directory`. `is_resumed` says that an interrupted
+/// move may have started to fill it.
+fn prepare_destination(directory: &Path, is_resumed: bool) -> Result<PathBuf, StoreError> {
+    let mut destination = directory.join(DAMAGED_DIRECTORY_NAME);
+    create_directory(&destination)?;
+    let latest = destination.join(LATEST_DIRECTORY_NAME);
+    let has_store = destination.join(LOG_DIRECTORY_NAME).exists()
+        || !list_generations(&destination, 0)?.is_empty();
+    if has_store && !is_resumed {
+        remove_tree(&latest)?;
+        create_directory(&latest)?;
+    }
+    if latest.exists() {
+        destination = latest;
+    }
+    Ok(destination)
+}
+
 /// Returns whether `directory` has tables that a new store would remove as another generation's.
 pub(super) fn has_later_generation(directory: &Path) -> Result<bool, StoreError> {
     let generations = list_generations(directory, 1)?;
@@ -80,3 +100,4 @@ fn write_durably(path: &Path, content: &[u8]) -> Result<(), StoreError> {
 }
 
 const DAMAGED_DIRECTORY_NAME: &str = "damaged";
+const LATEST_DIRECTORY_NAME: &str = "latest";

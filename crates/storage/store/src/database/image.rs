@@ -9,8 +9,8 @@ use vireo_state::Keyspace;
 use super::manifest::Manifest;
 use super::purge::Purge;
 use crate::engine::{
-    Engine, ImageFile, PageRange, PartialFiles, RequiredPages, TableList, View, convert_to_batches,
-    needs_merges,
+    DamageHandling, Engine, ImageFile, PageRange, PartialFiles, RequiredPages, TableList, View,
+    convert_to_batches, needs_merges,
 };
 use crate::{Database, Statistics, StoreError, compute_reserved_bytes, remove_tree};
 
@@ -35,6 +35,7 @@ pub struct OpenImage {
     pub max_written_index: u64,
     /// The size of the commits up to the checkpoint that were applied since the database was opened.
     pub flushed_bytes: u64,
+    damage: DamageHandling,
     engine: Arc<Engine>,
     _views: Vec<View>,
 }
@@ -60,13 +61,18 @@ impl OpenImage {
         chunk_bytes: usize,
         visit: impl FnMut(&[u8]) -> Result<(), E>,
     ) -> Result<(), E> {
-        self.engine.read_file(&self.image.files[file_index], chunk_bytes, visit)
+        self.engine.read_file(&self.image.files[file_index], chunk_bytes, self.damage, visit)
     }
 }
 
 impl Database {
     /// Returns the image of the last checkpoint. Blocks while a checkpoint is being written.
     pub fn open_image(&self) -> Result<OpenImage, StoreError> {
+        self.open_image_with(DamageHandling::Fail)
+    }
+
+    /// Like [`Self::open_image`], with the given handling of `damage`.
+    pub fn open_image_with(&self, damage: DamageHandling) -> Result<OpenImage, StoreError> {
         let _checkpoint_guard = self.shared.checkpoint_lock.lock();
         // After a failed checkpoint the engine's rows do not match the manifest.
         self.shared.check_failure()?;
@@ -77,7 +83,7 @@ impl Database {
         let engine = self.shared.get_engine();
         let (mut lists, mut files, mut views) = (Vec::new(), Vec::new(), Vec::new());
         for keyspace in Keyspace::ALL {
-            let tree = engine.get_tree(keyspace).create_image()?;
+            let tree = engine.get_tree(keyspace).create_image(damage)?;
             lists.push(tree.list);
             files.extend(tree.files);
             views.push(tree.view);
@@ -89,6 +95,7 @@ impl Database {
             metadata: checkpoint.metadata,
             max_written_index,
             flushed_bytes: commit_bytes - unflushed_bytes,
+            damage,
             engine,
             _views: views,
         })

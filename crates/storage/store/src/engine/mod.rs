@@ -24,7 +24,7 @@ use std::sync::Arc;
 pub(crate) use bounds::TableBounds;
 pub(crate) use bulk_load::needs_merges;
 use image::PartialTree;
-pub use image::{ImageFile, PAGE_BYTES, PageRange, PartialFiles};
+pub use image::{DamageHandling, ImageFile, PAGE_BYTES, PageRange, PartialFiles};
 pub(crate) use image::{
     RequiredPages, TableList, check_completion, convert_to_batches, without_waiting,
 };

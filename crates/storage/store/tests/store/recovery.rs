@@ -193,6 +193,22 @@ fn log_directory_on_another_volume_stays_when_the_log_or_the_store_is_replaced()
     assert_eq!((count_rows(directory), count_rows(&directory.join("damaged"))), (0, 1));
 }
 
+#[test]
+fn first_damaged_store_stays_when_its_replacement_is_moved_too() {
+    let directory = tempfile::tempdir().unwrap();
+    for row_count in 1..=3 {
+        let store = Store::open(directory.path(), &CONFIG).unwrap();
+        (0..row_count).for_each(|key| put_row(&store, Records, &[key], b"value"));
+        drop(store);
+        Database::move_damaged_files(directory.path()).unwrap();
+    }
+    let row_counts = ["damaged", "damaged/latest"].map(|name| {
+        let store = Store::open(&directory.path().join(name), &CONFIG).unwrap();
+        read_all_rows(store.database()).unwrap().len()
+    });
+    assert_eq!(row_counts, [1, 3]);
+}
+
 /// Returns the error from opening a store after `modify_manifest`, and checks that no file changes.
 fn open_modified_store(modify_manifest: impl FnOnce(&Path)) -> StoreError {
     let (directory, store) = create_store();

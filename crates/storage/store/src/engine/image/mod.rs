@@ -28,6 +28,15 @@ use crate::StoreError;
 /// The unit in which the files of an image are copied.
 pub const PAGE_BYTES: usize = 8 << 10;
 
+/// What the copy of an image does about damaged files.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum DamageHandling {
+    /// It fails.
+    Fail,
+    /// It copies them unchanged, so that the same reads fail in the copy.
+    Copy,
+}
+
 /// A table or a blob file.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct ImageFile {
@@ -114,12 +123,12 @@ impl TableLayout {
 
 impl Tree {
     /// Returns the present files. The caller prevents a concurrent checkpoint. Blocks.
-    pub fn create_image(&self) -> Result<TreeImage, StoreError> {
+    pub fn create_image(&self, damage: DamageHandling) -> Result<TreeImage, StoreError> {
         loop {
             let (view, version) = View::from_tree_with_version(self.inner());
             match read_table_list(self.path()) {
                 // A restore would reproduce the quarantine.
-                _ if self.is_quarantined() => {
+                _ if self.is_quarantined() && damage == DamageHandling::Fail => {
                     return Err(StoreError::from_damage(self.path(), "its tables are quarantined"));
                 }
                 Ok(list) if list.version == version => {
@@ -164,6 +173,7 @@ impl Engine {
         &self,
         file: &ImageFile,
         chunk_bytes: usize,
+        damage: DamageHandling,
         mut visit: impl FnMut(&[u8]) -> Result<(), E>,
     ) -> Result<(), E> {
         let (tree, path) = (self.get_tree(file.get_keyspace()), file.get_path(&self.directory));
@@ -180,7 +190,7 @@ impl Engine {
             hasher.update(chunk);
             visit(chunk)?;
         }
-        if hasher.digest128() != file.checksum {
+        if hasher.digest128() != file.checksum && damage == DamageHandling::Fail {
             let error = StoreError::from_damage(&path, "checksum mismatch");
             return Err(tree.record_error(error).into());
         }
