@@ -32,7 +32,7 @@ pub(crate) struct DirectWriter {
 }
 
 struct LogState {
-    /// The file of the last direct write. Its name is durable.
+    /// The file of the last direct write. Its name is durable once that write has finished.
     file: u64,
     ends_with_direct_block: bool,
 }
@@ -132,7 +132,13 @@ impl DirectWriter {
         let previous = self.logs.insert(key, LogState { file, ends_with_direct_block: true });
         let is_name_durable = previous.is_some_and(|previous| previous.file == file);
         self.sync_count += 1;
-        if may_overlap && is_name_durable {
+        if may_overlap {
+            if !is_name_durable {
+                open_file(&path)?;
+                let directory = self.directory.clone();
+                let sync = move || sync_path(&directory);
+                self.writes.spawn_write(&self.directory, Some(sync), |result| result)?;
+            }
             let buffer = std::mem::take(&mut self.buffer);
             let write = move || write_pages(&path, &buffer[start..], offset);
             return self.writes.spawn_write(&self.directory, Some(write), |result| result);

@@ -6,6 +6,7 @@
 use std::fs::File;
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
+use std::thread;
 
 use rustix::fs::{Advice, OFlags, fadvise, fcntl_setfl};
 use rustix::io::Errno;
@@ -26,6 +27,7 @@ pub(super) struct SegmentFile {
     /// Where the next record starts; a multiple of [`BLOCK_BYTES`].
     offset: u64,
     buffer: AlignedBuffer,
+    is_name_durable: bool,
 }
 
 /// The write of one record, which may run beside those of others.
@@ -43,7 +45,7 @@ struct AlignedBuffer {
 }
 
 impl SegmentFile {
-    /// Opens or creates the file for writes from `offset` on, and makes its name durable.
+    /// Opens or creates the file for writes from `offset` on. Its name is durable with the first record.
     pub fn open(path: PathBuf, offset: u64) -> Result<Self, StoreError> {
         Self::open_with(path, offset, |file| fcntl_setfl(file, OFlags::DIRECT))
     }
@@ -57,8 +59,8 @@ impl SegmentFile {
         let file = file.map_err(StoreError::from_io("open", &path))?;
         let length = file.metadata().map_err(StoreError::from_io("stat", &path))?.len();
         check_direct_io(enable_direct_io(&file), &path)?;
-        sync_parent(&path)?;
-        Ok(Self { path, file, length, offset, buffer: AlignedBuffer::default() })
+        let buffer = AlignedBuffer::default();
+        Ok(Self { path, file, length, offset, buffer, is_name_durable: false })
     }
 
     /// Writes record `index` and makes it durable. A failed call may be repeated.
@@ -68,7 +70,9 @@ impl SegmentFile {
         let blocks = self.buffer.fill_blocks(end_offset - self.offset, |output| {
             encode_record(index, 0, parts, output);
         });
-        write_durably(&self.file, &self.path, blocks, self.offset)?;
+        let write = || write_durably(&self.file, &self.path, blocks, self.offset);
+        if self.is_name_durable { write() } else { sync_parent_during(&self.path, write) }?;
+        self.is_name_durable = true;
         self.buffer.bytes.clear();
         self.buffer.bytes.shrink_to(MAX_RETAINED_BYTES);
         self.length = self.length.max(end_offset);
@@ -83,6 +87,10 @@ impl SegmentFile {
         lag: usize,
         parts: [&[u8]; 2],
     ) -> Result<RecordWrite, StoreError> {
+        if !self.is_name_durable {
+            sync_parent(&self.path)?;
+            self.is_name_durable = true;
+        }
         let (offset, length) = (self.offset, get_encoded_length(parts[0].len() + parts[1].len()));
         let mut buffer = AlignedBuffer::default();
         // These zeros must not race with the records that replace them.
@@ -137,6 +145,20 @@ impl AlignedBuffer {
 fn write_durably(file: &File, path: &Path, blocks: &[u8], offset: u64) -> Result<(), StoreError> {
     file.write_all_at(blocks, offset).map_err(StoreError::from_io("write", path))?;
     file.sync_data().map_err(StoreError::from_io("fsync", path))
+}
+
+/// Runs `write` while another thread syncs the directory of `path`, which saves a slow disk one sync.
+fn sync_parent_during(
+    path: &Path,
+    write: impl FnOnce() -> Result<(), StoreError>,
+) -> Result<(), StoreError> {
+    thread::scope(|scope| {
+        let sync = thread::Builder::new().spawn_scoped(scope, || sync_parent(path));
+        let sync = sync.map_err(StoreError::from_io("start a thread for", path))?;
+        let result = write();
+        // A failed fsync takes precedence, because a full disk lets the caller repeat the call.
+        sync.join().expect("a sync does not panic").and(result)
+    })
 }
 
 /// Makes writes to `file` bypass the page cache, if its file system supports that.
