@@ -46,8 +46,7 @@ pub(crate) fn handle_request(
     scheduler: &mut Scheduler,
     transfers: &Transfers,
     request_id: RequestId,
-    account: AccountId,
-    device: DeviceId,
+    (account, device): (AccountId, DeviceId),
     request: &AccountRequest,
     message_digest: Option<Digest>,
 ) -> Result {
