@@ -3,6 +3,7 @@
 //! Nodes connect to each other through a [`Dialer`] and a [`Listener`], which authenticate both
 //! ends by key. Devices use [`build_device_client_config`].
 
+pub mod affinity;
 mod arrival;
 mod congestion;
 mod device;

@@ -20,6 +20,7 @@ use tokio::runtime::{Builder, Handle};
 use tokio_util::task::AbortOnDropHandle;
 
 use crate::MonitoredStream;
+use crate::affinity::unpin_thread;
 
 struct Runtimes {
     main: Handle,
@@ -36,7 +37,8 @@ thread_local! {
 
 /// Runs `future` on the calling thread, with a pool for [`follow_load`]. Call it once in a process.
 pub fn run_on_threads<T>(core_count: usize, future: impl Future<Output = T>) -> io::Result<T> {
-    let main = Builder::new_current_thread().enable_all().build()?;
+    // A pinned event loop may start a blocking thread.
+    let main = Builder::new_current_thread().on_thread_start(unpin_thread).enable_all().build()?;
     let mut pool = None;
     if core_count > 1 {
         let mut builder = Builder::new_multi_thread();

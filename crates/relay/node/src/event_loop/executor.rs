@@ -13,6 +13,7 @@ use mio::unix::SourceFd;
 use mio::{Events, Interest, Poll, Token};
 use slab::Slab;
 use vireo_state::prefetch_value;
+use vireo_transport::affinity::{pin_thread, unpin_thread};
 
 use super::inbox::{Inbox, Requests, WAKER_TOKEN};
 use super::spreading::Spreading;
@@ -63,6 +64,8 @@ pub(super) struct Executor {
     tasks: TaskTable,
     requests: Requests,
     is_stopping: bool,
+    /// As of the last tick.
+    is_saturated: bool,
     tick_started_at: Instant,
     next_tick_at: Option<Instant>,
     next_tick: NextTick,
@@ -107,6 +110,7 @@ impl Executor {
             tasks: TaskTable::default(),
             requests: Requests::default(),
             is_stopping: false,
+            is_saturated: false,
             tick_started_at: Instant::now(),
             next_tick_at: None,
             next_tick: NextTick::default(),
@@ -131,13 +135,27 @@ impl Executor {
                 self.next_tick.start_tick(self.spreading.get_thread_index(last_index) == 0);
                 self.run_stage(Stage::Batch);
                 self.next_tick_at = self.next_tick.finish_tick(self.tick_started_at);
+                self.follow_saturation();
             }
             let now = Instant::now();
             self.spreading.record_busy_time(now - started_at);
             // On a leader, the first thread runs at least once a second.
             if self.thread_index == 0 {
-                self.spreading.check_load(&mut sample_started_at, now);
+                self.spreading.check_load(&mut sample_started_at, now, self.inboxes.len());
             }
+        }
+    }
+
+    /// The kernel often leaves two loops on one core while another core is idle.
+    fn follow_saturation(&mut self) {
+        let is_saturated = self.spreading.is_saturated();
+        match (std::mem::replace(&mut self.is_saturated, is_saturated), is_saturated) {
+            (false, true) => pin_thread(self.thread_index, self.inboxes.len()),
+            (true, false) => unpin_thread(),
+            _ => {}
+        }
+        if let Some(time) = self.next_tick_at.as_mut().filter(|_| is_saturated) {
+            *time = self.tick_started_at + (*time - self.tick_started_at) / SATURATED_TICK_DIVISOR;
         }
     }
 
@@ -315,3 +333,5 @@ impl TaskTable {
 const STAGE_COUNT: usize = Stage::Batch as usize + 1;
 /// Reading this many sockets takes about 10 ms. The kernel keeps the other events in order.
 const MAX_EVENTS_PER_TICK: usize = 1024;
+/// The batches of a saturated loop are large anyway, so a wait after a small one only loses time.
+const SATURATED_TICK_DIVISOR: u32 = 4;

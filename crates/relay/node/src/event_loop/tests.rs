@@ -62,7 +62,7 @@ async fn socket_that_moves_between_loops_loses_no_byte_before_its_end() {
     server.set_nonblocking(true).unwrap();
     loops.spawn_task(0, Echo(Stream::new(server, None, &mut BytesMut::new()).unwrap()));
     loops.spreading.record_busy_time(Duration::from_hours(1));
-    loops.spreading.check_load(&mut (Instant::now() - Duration::from_secs(1)), Instant::now());
+    loops.spreading.check_load(&mut (Instant::now() - Duration::from_secs(1)), Instant::now(), 2);
     // It exceeds the socket buffers.
     let (expected, mut received) = (Vec::from_iter(0..=250).repeat(1 << 16), Vec::new());
     std::thread::scope(|scope| {

@@ -110,7 +110,7 @@ const MAX_PROMPT_DELAY: Duration = Duration::from_millis(20);
 const MAX_LAZY_DELAY: Duration = Duration::from_millis(50);
 const DEFERRED_GROUP_INTERVAL: Duration = Duration::from_millis(250);
 /// A sync costs about as much as writing this, so a larger group gains nothing by waiting.
-const MAX_DELAYED_BYTES: usize = 256 << 10;
+const MAX_DELAYED_BYTES: usize = 128 << 10;
 const GROUPS_PER_OVERLAP: u32 = 32;
 
 #[cfg(test)]
