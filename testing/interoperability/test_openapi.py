@@ -105,7 +105,10 @@ def test_api_conforms_to_its_document(federation):
     (federation.directory / "schemathesis.toml").write_text(
         'checks.positive_data_acceptance.expected-statuses = ["2xx", 401, 403, 404, 409, 422]\n'
         "checks.negative_data_rejection.expected-statuses = "
-        "[400, 401, 403, 404, 405, 406, 409, 413, 415, 422, 428, 429]"
+        "[400, 401, 403, 404, 405, 406, 409, 413, 415, 422, 428, 429]\n"
+        # A few attachments fill the account's quota.
+        '[[operations]]\ninclude-name = "PUT /v1/attachments/{id}"\n'
+        'checks.positive_data_acceptance.expected-statuses = ["2xx", 401, 403, 422, 429]'
     )
     schemathesis = federation.start_process(
         *[sys.executable, "-m", "schemathesis.cli", "run", "openapi.json", f"--url={relay.url}"],

@@ -18,7 +18,7 @@ use vireo_state::key_layout::get_table_prefix;
 use vireo_state::prefixes::AccountTable;
 use vireo_state::{ScanLimit, State};
 
-use crate::fixtures::{create_relay_id, get_relay_index, sign_record};
+use crate::fixtures::{create_device_id, create_relay_id, get_relay_index, sign_record};
 use crate::import_modified_export;
 use crate::relay_pair::{ACCOUNTS, RelayPair};
 
@@ -119,6 +119,39 @@ fn upload_is_refused_during_an_export_and_leaves_disk_space_for_messages() {
     pair.run_for(Duration::from_secs(15));
     put_chunk(&mut pair, 1, 0);
     assert_eq!(read_chunk(&mut pair, 1, 0), Some(create_chunk(1, 0)));
+}
+
+#[test]
+fn attachment_that_is_deleted_during_its_copy_leaves_no_row_at_the_destination() {
+    let mut pair = RelayPair::new();
+    for number in [1, 2] {
+        create_attachment(&mut pair, number, 20);
+        (0..20).for_each(|index| put_chunk(&mut pair, number, index));
+    }
+    // The deletion replaces the request for the third chunk, which the destination then repeats.
+    let request = AccountRequest::Attachment(AttachmentRequest::Delete(AttachmentId([1; 16])));
+    let mut deletion = Some(Input::Request {
+        request_id: 0,
+        account: OWNER,
+        device: create_device_id(0),
+        request,
+    });
+    pair.move_account(OWNER, |input| {
+        if let Input::Peer { message: PeerMessage::Pull(Pull { chunk_index: 2, .. }), .. } = input
+            && let Some(deletion) = deletion.take()
+        {
+            *input = deletion;
+        }
+    });
+    pair.run_for(Duration::from_secs(10));
+    assert_eq!(
+        (deletion, pair.get_route(OWNER).home, pair.last_error.take()),
+        (None, create_relay_id(1), None)
+    );
+    assert_eq!(
+        (count_rows(&mut pair), read_chunk(&mut pair, 2, 19)),
+        (21, Some(create_chunk(2, 19)))
+    );
 }
 
 #[test]

@@ -79,14 +79,7 @@ async fn damaged_image_is_reported_and_sent_again() {
 
 /// Starts `relay_count` relays, of which the first holds `STORE_BYTES` of messages and counts as large.
 pub(super) async fn create_large_store(relay_count: usize) -> (TestFederation, MessageLog) {
-    let federation = TestFederation::start_with(relay_count, |spec| {
-        spec.cluster.relays[0].config_overrides = toml! {
-            storage.memory_mib = 8
-            mirror.large_store_mib = 34
-        };
-        spec.cluster.directory_config_overrides = toml! { mirror_host.max_relay_count = 0 };
-    })
-    .await;
+    let federation = start_with_small_limits(relay_count).await;
     let mut messages = MessageLog::create(&federation).await;
     for _ in 0..10 {
         messages.save_messages(20, STORE_BYTES as usize / 200).await;
@@ -94,9 +87,21 @@ pub(super) async fn create_large_store(relay_count: usize) -> (TestFederation, M
     (federation, messages)
 }
 
+/// Starts `relay_count` relays, of which the first counts as large from 34 MiB.
+pub(crate) async fn start_with_small_limits(relay_count: usize) -> TestFederation {
+    TestFederation::start_with(relay_count, |spec| {
+        spec.cluster.relays[0].config_overrides = toml! {
+            storage.memory_mib = 8
+            mirror.large_store_mib = 34
+        };
+        spec.cluster.directory_config_overrides = toml! { mirror_host.max_relay_count = 0 };
+    })
+    .await
+}
+
 /// Waits until both mirrors of relay 0 are complete. Returns the index of the one that takes the commits,
 /// that of the image mirror, and the status.
-pub(super) async fn find_mirrors(federation: &TestFederation) -> (usize, usize, SourceStatus) {
+pub(crate) async fn find_mirrors(federation: &TestFederation) -> (usize, usize, SourceStatus) {
     let status = wait_for_status(federation.get_node(0), |status| {
         let is_ready = |mirror: &MirrorHealth| mirror.is_complete && mirror.error.is_none();
         status.state == SourceState::Protected && status.image_mirror.as_ref().is_some_and(is_ready)

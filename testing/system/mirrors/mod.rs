@@ -4,7 +4,7 @@ mod commands;
 mod crash_points;
 mod damage;
 mod guards;
-mod image_mirror;
+pub(crate) mod image_mirror;
 pub(crate) mod on_demand;
 mod placement;
 mod restore;

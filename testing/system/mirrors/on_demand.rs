@@ -64,7 +64,7 @@ async fn relay_with_one_copy_reads_all_of_it_before_it_saves() {
 }
 
 /// Erases the mirror of relay 0, and waits until another has an image and a short log.
-pub(crate) async fn replace_log_with_image(federation: &TestFederation) {
+pub(super) async fn replace_log_with_image(federation: &TestFederation) {
     let mirror_index = find_mirror(federation).await;
     let node = federation.get_node(0);
     let previous = wait_for_status(node, |_| true).await;

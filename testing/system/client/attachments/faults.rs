@@ -3,7 +3,6 @@
 use std::time::Duration;
 
 use bytes::Bytes;
-use toml::toml;
 use vireo_client::session::ProxyRules;
 use vireo_client::{
     Attachment, AttachmentSource, Client, ClientOptions, ErrorCode, TransferOptions,
@@ -18,7 +17,8 @@ use super::{
     send_content, upload_content, wait_for_attachment_bytes,
 };
 use crate::drain::run_drain;
-use crate::mirrors::on_demand::{replace_log_with_image, set_bandwidth};
+use crate::mirrors::image_mirror::{find_mirrors, start_with_small_limits};
+use crate::mirrors::on_demand::set_bandwidth;
 use crate::mirrors::takeover::start_takeover;
 use crate::mirrors::{find_mirror, wait_for_status};
 use crate::support::{TestFederation, TunnelProxy, apply_timeout, wait_until};
@@ -147,19 +147,15 @@ async fn upload_pauses_during_a_move_so_that_no_fence_waits_for_chunks() {
 
 #[tokio::test]
 async fn chunks_that_wait_for_a_restore_do_not_delay_their_account() {
-    let federation = TestFederation::start_with(2, |spec| {
-        spec.cluster.relays[0].config_overrides = toml! { storage.memory_mib = 8 };
-        spec.cluster.directory_config_overrides = toml! { mirror_host.max_relay_count = 0 };
-    })
-    .await;
+    let federation = start_with_small_limits(3).await;
     let [alice, bob] = create_clients(&federation, ["alice", "bob"]).await;
     let content = generate_content(40 << 20);
     let attachment = upload_content(&alice, &content).await.unwrap();
     assert_conversation(&alice, &bob, "before").await;
-    replace_log_with_image(&federation).await;
+    let image_mirror = federation.get_node(find_mirrors(&federation).await.1);
     // The background copy would take 80 s.
-    set_bandwidth(federation.get_node(1), 4).await;
-    find_mirror(&federation).await;
+    set_bandwidth(image_mirror, 4).await;
+    find_mirrors(&federation).await;
     federation.restart_relay(Fault::DiskErase, 0).await;
 
     let options = TransferOptions::default();
@@ -168,7 +164,7 @@ async fn chunks_that_wait_for_a_restore_do_not_delay_their_account() {
         assert_conversation(&alice, &bob, "during").await;
         let status = wait_for_status(federation.get_node(0), |_| true).await;
         assert_eq!(status.state, SourceState::PartlyRestored);
-        set_bandwidth(federation.get_node(1), 1000).await;
+        set_bandwidth(image_mirror, 1000).await;
     };
     let (result, ()) =
         tokio::join!(download_with_options(&bob, &attachment, &options), check_service);

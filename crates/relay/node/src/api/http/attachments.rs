@@ -53,7 +53,7 @@ async fn create_attachment(
 
 /// Stores one chunk durably, unless it is stored already.
 #[utoipa::path(put, path = "/v1/attachments/{id}/chunks/{index}",
-    params(("id" = AttachmentId, Path), ("index" = u32, Path)),
+    params(("id" = AttachmentId, Path), ("index" = u32, Path, maximum = 16383)),
     request_body(content = Chunk, content_type = "application/octet-stream"),
     responses((status = OK, body = StoredAttachment)))]
 async fn put_chunk(
@@ -107,7 +107,7 @@ async fn list_attachments(
 
 /// Gets one chunk of any account's attachment, through this relay.
 #[utoipa::path(get, path = "/v1/accounts/{account}/attachments/{id}/chunks/{index}",
-    params(("account" = AccountId, Path), ("id" = AttachmentId, Path), ("index" = u32, Path)),
+    params(("account" = AccountId, Path), ("id" = AttachmentId, Path), ("index" = u32, Path, maximum = 16383)),
     responses((status = OK, body = Chunk, content_type = "application/octet-stream")))]
 async fn get_chunk(
     service: ServiceState,

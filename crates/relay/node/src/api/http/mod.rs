@@ -109,7 +109,9 @@ fn add_constraints(value: &mut Value) {
     }
     if value["format"] == "u-int64" {
         value["format"] = "uint64".into();
-        value["maximum"] = u64::MAX.into();
+        if value["maximum"].is_null() {
+            value["maximum"] = u64::MAX.into();
+        }
     }
     match value {
         Value::Array(items) => items.iter_mut().for_each(add_constraints),
