@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 
 use futures_util::FutureExt;
 use toml::toml;
-use vireo_client::session::{Federation, SessionOptions};
+use vireo_client::session::{Federation, Push, SessionOptions};
 use vireo_cluster::{Node, find_leader};
 use vireo_faults::{Fault, Target, copy_directory};
 use vireo_protocol::Request;
@@ -66,6 +66,7 @@ async fn unanswered_request_starts_a_failover_before_the_ping_interval() {
     let options = SessionOptions {
         failover_ping_interval: Duration::from_hours(1),
         request_timeout: Duration::from_hours(1),
+        leader_watch_delay: Duration::from_hours(1),
         ..SessionOptions::default()
     };
     let client = Federation::new(federation.client.info().clone(), options);
@@ -78,6 +79,29 @@ async fn unanswered_request_starts_a_failover_before_the_ping_interval() {
 }
 
 #[tokio::test]
+async fn follower_reports_a_failover_to_a_device_that_sends_no_ping() {
+    let (federation, [_, sender]) = start_replicated_relay().await;
+    let options = SessionOptions {
+        ping_interval: Duration::from_hours(1),
+        failover_ping_interval: Duration::from_hours(1),
+        leader_watch_delay: Duration::from_millis(10),
+        ..SessionOptions::default()
+    };
+    let client = Federation::new(federation.client.info().clone(), options);
+    let reader = TestAccount::register(&client, federation.get_relay(0).id, &[]).await;
+    let start = vireo_protocol::Cursor { incarnation: 1, position: 0 };
+    let mut pushes = reader.session.subscribe(start, 8);
+    let mut deliver_and_receive = async |text| {
+        sender.deliver_text(reader.id, text).await;
+        while !matches!(apply_timeout(pushes.recv()).await.unwrap(), Push::Entry(_)) {}
+    };
+    deliver_and_receive("before").await;
+    let _pause =
+        federation.inject_fault(Fault::ProcessPause, &[Target::RelayLeader(0)]).await.unwrap();
+    deliver_and_receive("after").await;
+}
+
+#[tokio::test]
 async fn stalled_submit_starts_a_failover_although_the_leader_answers_pings() {
     let federation = TestFederation::start_with(1, |spec| {
         spec.cluster.relays[0].replica_count = 3;
@@ -85,8 +109,11 @@ async fn stalled_submit_starts_a_failover_although_the_leader_answers_pings() {
         spec.cluster.relays[0].config_overrides = toml! { replication.election_timeout = "60s" };
     })
     .await;
-    let options =
-        SessionOptions { request_timeout: Duration::from_hours(1), ..SessionOptions::default() };
+    let options = SessionOptions {
+        request_timeout: Duration::from_hours(1),
+        leader_watch_delay: Duration::from_hours(1),
+        ..SessionOptions::default()
+    };
     let client = Federation::new(federation.client.info().clone(), options);
     let relay = federation.get_relay(0);
     let account = TestAccount::register(&client, relay.id, &[]).await;
@@ -94,9 +121,13 @@ async fn stalled_submit_starts_a_failover_although_the_leader_answers_pings() {
     // The submits of a connection's first 2 s start no failover.
     tokio::time::sleep(Duration::from_secs(2)).await;
     let leader = find_leader(&relay.nodes).await.unwrap();
-    let follower = relay.nodes.iter().find(|node| !Arc::ptr_eq(node, leader)).unwrap();
-    let count_connections =
-        async || follower.fetch_metrics().await.unwrap().sum("vireo_api_connections");
+    let count_connections = async || {
+        let mut count = 0.0;
+        for follower in relay.nodes.iter().filter(|node| !Arc::ptr_eq(node, leader)) {
+            count += follower.fetch_metrics().await.unwrap().sum("vireo_api_connections");
+        }
+        count
+    };
 
     let active =
         federation.inject_fault(Fault::Partition, &[Target::RelayLeader(0)]).await.unwrap();
@@ -105,7 +136,8 @@ async fn stalled_submit_starts_a_failover_although_the_leader_answers_pings() {
         federation.remove_fault(active).await.unwrap();
     };
     tokio::join!(account.deliver_text(account.id, "during"), end_partition);
-    wait_until(async || count_connections().await == 0.0).await;
+    // Only the leader watch remains.
+    wait_until(async || count_connections().await == 1.0).await;
     assert_eq!(account.read_texts().await, ["before", "during"]);
 }
 

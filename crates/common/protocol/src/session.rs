@@ -245,3 +245,5 @@ impl Signable for Login {
 pub const WAIT_FOR_LEADERSHIP_HEADER: &str = "vireo-wait-for-leadership";
 /// On a follower's status 503, holds the client URL of the relay's leader.
 pub const LEADER_HEADER: &str = "vireo-leader";
+/// The longest time between two messages of `GET /v1/leader`.
+pub const LEADER_REPORT_INTERVAL: std::time::Duration = std::time::Duration::from_secs(45);

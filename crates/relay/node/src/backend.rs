@@ -73,6 +73,12 @@ impl Backend for Relay {
         leader.service_addresses.into_iter().next().filter(|url| *url != self.config.api.url)
     }
 
+    fn subscribe_replication_status(
+        &self,
+    ) -> tokio::sync::watch::Receiver<vireo_replication::Status> {
+        self.replica.subscribe_status()
+    }
+
     fn get_invites(&self) -> Result<Arc<Invites>, ApiError> {
         Ok(self.get_leader()?.invites.clone())
     }

@@ -158,6 +158,7 @@ impl DeviceSession {
             state: state_sender,
             retry_requested: Notify::new(),
             request_count: Default::default(),
+            leader_watch: Default::default(),
             timer: create_timer(federation.options()),
         };
         let driver =

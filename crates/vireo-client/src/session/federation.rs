@@ -19,8 +19,9 @@ use vireo_reliability::{RoundTripEstimator, StallTimer};
 
 use super::connection::SharedConnection;
 use super::forwarding::RelayForwarder;
+use super::node_choice::{NodeChoice, parse_client_urls, race_after_head_start};
 use super::socket::{Hello, InitialTimer, ProgressTime, Socket};
-use super::transport::{MAX_CACHED_RELAYS, OnFollower, Urgency, race_attempts};
+use super::transport::{MAX_CACHED_RELAYS, OnFollower, Urgency};
 use super::{RelayUrl, SessionOptions};
 use crate::platform::time::{BootInstant, StdInstant, timeout};
 use crate::{Error, Result};
@@ -53,8 +54,8 @@ struct Shared {
 #[derive(Clone)]
 struct KnownRelay {
     descriptor: Arc<Signed<RelayDescriptor>>,
-    /// The index in `client_urls` of the node that last accepted a connection.
-    leader_index: usize,
+    /// The node that last accepted a connection.
+    leader_url: Option<Arc<RelayUrl>>,
     timer: InitialTimer,
 }
 
@@ -169,7 +170,7 @@ impl Federation {
         if self.get_descriptor(relay).is_none_or(|cached| cached.version < descriptor.version) {
             let descriptor = Arc::new(self.verify_record(descriptor)?);
             let timer = create_timer(self.options());
-            self.0.relays.insert(relay, KnownRelay { descriptor, leader_index: 0, timer });
+            self.0.relays.insert(relay, KnownRelay { descriptor, leader_url: None, timer });
         }
         Ok(relay)
     }
@@ -266,15 +267,15 @@ impl Federation {
 
     /// Connects to the first node of `relay` that accepts.
     pub(super) async fn connect(&self, relay: RelayId) -> Result<NodeConnection> {
-        self.connect_with(relay, None, None, None).await
+        self.connect_with(relay, NodeChoice::Any, None, None).await
     }
 
-    /// Like [`Self::connect`], but skips `excluded_url`. A session has its own `timer`, so that the
+    /// Like [`Self::connect`], but only to the nodes of `choice`. A session has its own `timer`, so that the
     /// answers to other sessions do not shorten its timeout.
     pub(super) async fn connect_with(
         &self,
         relay: RelayId,
-        excluded_url: Option<&RelayUrl>,
+        choice: NodeChoice<'_>,
         timer: Option<&InitialTimer>,
         urgency: Urgency,
     ) -> Result<NodeConnection> {
@@ -283,40 +284,31 @@ impl Federation {
         }
         let create_error = || Error::Unreachable(format!("no valid address of {relay} is known"));
         let known = self.0.relays.get(&relay).ok_or_else(create_error)?;
-        let urls = &known.descriptor.client_urls;
-        let mut attempts = Vec::new();
-        for index in (known.leader_index..urls.len()).chain(0..known.leader_index) {
-            let Ok(mut url) = urls[index].parse::<RelayUrl>() else { continue };
-            url.relay = Some(relay);
-            if Some(&url) != excluded_url {
-                attempts.push(Box::pin(self.connect_node(
-                    url,
-                    index,
-                    timer.unwrap_or(&known.timer).clone(),
-                    urgency.clone(),
-                )));
-            }
-        }
-        let (connection, leader_index) =
-            race_attempts(attempts).await.ok_or_else(create_error)??;
-        if leader_index != known.leader_index {
-            self.0.relays.insert(relay, KnownRelay { leader_index, ..known });
-        }
+        let known_urls = parse_client_urls(&known.descriptor);
+        let connect_node = async |url: &RelayUrl| {
+            let dialed_urls = match choice {
+                NodeChoice::Named(url) => std::slice::from_ref(url),
+                _ => &known_urls,
+            };
+            let (options, on_follower) = (self.options(), OnFollower::WaitAmong(dialed_urls));
+            let timer = timer.unwrap_or(&known.timer).clone();
+            let open = Socket::open(url, options, on_follower, timer, urgency.clone());
+            let (socket, hello) = Box::pin(open).await?;
+            self.0.round_trip.lock().add_sample(socket.round_trip);
+            Ok::<_, Error>(NodeConnection { socket, hello })
+        };
+        let (first_url, other_urls) = choice.order_urls(&known_urls, known.leader_url.as_deref());
+        let other_attempts = other_urls.into_iter().map(&connect_node).collect();
+        let result = race_after_head_start(first_url.map(&connect_node), other_attempts).await;
+        let connection = result.ok_or_else(create_error)??;
         self.add_descriptor(connection.hello.info.descriptor.clone())?;
+        if let Some(known) = self.0.relays.get(&relay)
+            && known.leader_url.as_deref() != Some(&connection.socket.url)
+        {
+            let leader_url = Some(Arc::new(connection.socket.url.clone()));
+            self.0.relays.insert(relay, KnownRelay { leader_url, ..known });
+        }
         Ok(connection)
-    }
-
-    async fn connect_node(
-        &self,
-        url: RelayUrl,
-        index: usize,
-        timer: InitialTimer,
-        urgency: Urgency,
-    ) -> Result<(NodeConnection, usize)> {
-        let (socket, hello) =
-            Box::pin(Socket::open(&url, self.options(), OnFollower::Wait, timer, urgency)).await?;
-        self.0.round_trip.lock().add_sample(socket.round_trip);
-        Ok((NodeConnection { socket, hello }, index))
     }
 
     pub(crate) fn get_archive_progress_time(&self) -> Option<StdInstant> {

@@ -9,6 +9,8 @@ use crate::platform::time::Instant;
 /// The times of one connection's last frame and ping.
 pub(super) struct Liveness {
     is_replicated: bool,
+    /// Whether a follower will report a change of the leader.
+    is_watched: bool,
     max_ping_interval: Duration,
     min_ping_interval: Duration,
     /// Shortens the next interval, so that devices that connected together do not ping together.
@@ -29,6 +31,7 @@ impl Liveness {
         let failover_delay = INITIAL_FAILOVER_DELAY;
         Self {
             is_replicated,
+            is_watched: false,
             max_ping_interval: options.ping_interval,
             min_ping_interval: options.failover_ping_interval,
             interval_factor: rand::random_range(FIRST_INTERVAL_FACTORS),
@@ -44,17 +47,34 @@ impl Liveness {
     pub fn record_frame(&mut self, now: Instant, is_pong: bool) {
         self.received_at = now;
         if let Some(pinged_at) = self.pinged_at.take() {
-            self.interval_factor = rand::random_range(INTERVAL_FACTORS);
+            if !self.is_watched {
+                self.interval_factor = rand::random_range(INTERVAL_FACTORS);
+            }
             let delay = MIN_FAILOVER_DELAY + 2 * (now - pinged_at);
             // Any other arrival shows only that the round trip is at least this long.
             self.failover_delay = if is_pong { delay } else { delay.max(self.failover_delay) };
         }
     }
 
+    /// Records whether a follower has just confirmed the leader. Returns whether a ping should follow
+    /// now, while the modem is awake.
+    pub fn record_watch_event(&mut self, now: Instant, is_confirmed: bool) -> bool {
+        self.is_watched = is_confirmed;
+        if is_confirmed {
+            // The next confirmation precedes the end of the whole interval.
+            self.interval_factor = 1.0;
+        }
+        self.pinged_at.is_none() && now >= self.received_at + self.max_ping_interval / 2
+    }
+
+    fn detects_failover(&self) -> bool {
+        self.is_replicated && !self.is_watched
+    }
+
     /// `requested_at` is the transmission time of the oldest unanswered request.
     pub fn get_ping_time(&self, requested_at: Option<Instant>) -> Option<Instant> {
         let idle_time = self.received_at + self.compute_ping_interval();
-        let ping_time = match requested_at.filter(|_| self.is_replicated) {
+        let ping_time = match requested_at.filter(|_| self.detects_failover()) {
             Some(time) => idle_time.min(time.max(self.received_at) + REQUEST_PING_DELAY),
             None => idle_time,
         };
@@ -64,7 +84,7 @@ impl Liveness {
     /// A device that has just had a message probably gets another soon, and so must notice a failed
     /// leader quickly. One that has been idle lets its modem sleep.
     fn compute_ping_interval(&self) -> Duration {
-        if !self.is_replicated {
+        if !self.detects_failover() {
             return self.max_ping_interval.mul_f64(self.interval_factor);
         }
         let interval = (self.received_at - self.active_at) / IDLE_TIME_DIVISOR;
@@ -81,7 +101,7 @@ impl Liveness {
             .filter(|&time| time >= self.connected_at + BACKLOG_PERIOD)
             .map(|time| time.max(self.progressed_at) + REQUEST_PING_DELAY);
         let stalled_at = self.pinged_at.into_iter().chain(overdue_at).min();
-        stalled_at.filter(|_| self.is_replicated).map(|time| time + self.failover_delay)
+        stalled_at.filter(|_| self.detects_failover()).map(|time| time + self.failover_delay)
     }
 }
 

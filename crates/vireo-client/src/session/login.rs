@@ -4,6 +4,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
+use parking_lot::Mutex;
 use tokio::sync::{Notify, watch};
 use vireo_protocol::limits::MAX_PAGE_ENTRIES;
 use vireo_protocol::{
@@ -13,6 +14,8 @@ use vireo_protocol::{
 use vireo_reliability::{Backoff, Jitter};
 
 use super::federation::NodeConnection;
+use super::leader_watch::LeaderWatch;
+use super::node_choice::NodeChoice;
 use super::options::{
     MAX_RETRY_DELAY, SHORT_OUTAGE_FAILURE_COUNT, extend_for_long_outage, get_retry_after,
 };
@@ -35,6 +38,8 @@ pub(super) struct Connector {
     /// excluded, because background tasks repeat them.
     pub request_count: AtomicU64,
     pub timer: InitialTimer,
+    /// With the number of consecutive failures to reach the leader that it names.
+    pub leader_watch: Mutex<Option<(LeaderWatch, u32)>>,
 }
 
 impl Connector {
@@ -60,7 +65,7 @@ impl Connector {
         stalled_url: RelayUrl,
         stalled_at: Instant,
     ) -> Result<NodeConnection> {
-        let result = self.attempt_login(Some(&stalled_url), None).await;
+        let result = self.attempt_login(NodeChoice::Except(&stalled_url), None).await;
         if result.is_err() {
             let window =
                 (stalled_at.elapsed().saturating_sub(FAILOVER_PERIOD) / 4).min(MAX_RETRY_DELAY);
@@ -93,7 +98,7 @@ impl Connector {
             let home = state.borrow().home;
             let attempt = async {
                 let attempted_at = Instant::now();
-                let error = match self.attempt_login(None, urgency.clone()).await {
+                let error = match self.attempt_login(NodeChoice::Any, urgency.clone()).await {
                     Ok(connection) => return Some(Ok(connection)),
                     Err(Error::Refused(error)) if is_login_refusal(error.code) => {
                         // A former home that does not cooperate sends no redirect.
@@ -187,19 +192,66 @@ impl Connector {
         descriptor.is_some_and(|descriptor| descriptor.client_urls.len() > 1)
     }
 
+    /// Returns the watch on the relay of `connection`, if that has other nodes and offers one.
+    pub fn watch_leader(&self, connection: &NodeConnection) -> Option<LeaderWatch> {
+        let (info, url) = (&connection.hello.info, &connection.socket.url);
+        let mut slot = self.leader_watch.lock();
+        let previous = slot.take().map(|(watch, _)| watch);
+        if info.descriptor.client_urls.len() < 2 || info.get_protocol_version() < Some(4) {
+            return None;
+        }
+        let watch = previous.filter(|watch| watch.get_leader_url().as_ref() == Some(url));
+        let watch = watch.unwrap_or_else(|| {
+            LeaderWatch::start(self.federation.clone(), info.descriptor.relay, url.clone())
+        });
+        Some(slot.insert((watch, 0)).0.clone())
+    }
+
+    /// Dials only the leader that the watch names, if it names one, and otherwise the nodes of `choice`.
     pub async fn attempt_login(
         &self,
-        excluded_url: Option<&RelayUrl>,
+        choice: NodeChoice<'_>,
         urgency: Urgency,
     ) -> Result<NodeConnection> {
+        loop {
+            let home = self.state.borrow().home;
+            let watch = self.leader_watch.lock().clone().filter(|(watch, _)| watch.relay == home);
+            let Some((url, mut watch)) =
+                watch.and_then(|(watch, _)| Some((watch.get_leader_url()?, watch)))
+            else {
+                return self.log_in_at(choice, urgency).await;
+            };
+            let attempt = async {
+                let started_at = Instant::now();
+                let result = self.log_in_at(NodeChoice::Named(&url), urgency.clone()).await;
+                if let Err(Error::Unreachable(_)) = result {
+                    sleep_until(started_at + ELECTION_TIME).await;
+                    // The follower may have failed silently before the leader.
+                    self.leader_watch.lock().take_if(|(_, failure_count)| {
+                        *failure_count += 1;
+                        *failure_count >= MAX_NAMED_FAILURE_COUNT
+                    });
+                }
+                result
+            };
+            tokio::select! {
+                biased;
+                result = Box::pin(attempt) => return result,
+                () = watch.wait_for_successor(&url) => {}
+            }
+        }
+    }
+
+    async fn log_in_at(&self, choice: NodeChoice<'_>, urgency: Urgency) -> Result<NodeConnection> {
         let SessionState { home, receipt, clock, .. } = *self.state.borrow();
         let request_timeout = self.federation.options().request_timeout;
         // At a replicated home, a node that hangs must not delay the next attempt at the others.
-        let may_be_queued = clock.is_some() && !self.is_home_replicated();
+        let may_be_queued = clock.is_some()
+            && (matches!(choice, NodeChoice::Named(_)) || !self.is_home_replicated());
         let min_timeout = if may_be_queued { MIN_RECONNECTION_TIMEOUT } else { Duration::ZERO };
         self.timer.lock().set_base_timeout(request_timeout.max(min_timeout));
         let mut connection =
-            self.federation.connect_with(home, excluded_url, Some(&self.timer), urgency).await?;
+            self.federation.connect_with(home, choice, Some(&self.timer), urgency).await?;
         let info = self
             .federation
             .log_in(&mut connection, self.account, &self.device_key, receipt)
@@ -313,6 +365,9 @@ fn is_login_refusal(code: ErrorCode) -> bool {
 const FAILOVER_PERIOD: Duration = Duration::from_secs(5);
 /// All devices of a relay may be reconnecting. One that gives up wastes the work done for it, and returns.
 const MIN_RECONNECTION_TIMEOUT: Duration = Duration::from_secs(20);
+/// The time for which a device waits for its watch to name a successor.
+pub(super) const ELECTION_TIME: Duration = Duration::from_secs(2);
+const MAX_NAMED_FAILURE_COUNT: u32 = 3;
 const FAILOVER_RETRY_DELAY: Duration = Duration::from_millis(200);
 const LOOKUP_BACKOFF: Backoff = Backoff::new(Duration::from_secs(1), Duration::from_secs(8));
 /// About a minute.
@@ -381,6 +436,7 @@ mod tests {
             state: watch::Sender::new(session.state().borrow().clone()),
             retry_requested: Notify::new(),
             request_count: AtomicU64::new(0),
+            leader_watch: Default::default(),
         };
         let lookup_times = RefCell::new(Vec::new());
         let poll = connector.poll_directory(|| {

@@ -30,6 +30,9 @@ pub struct SessionOptions {
     /// The shortest such time at a replicated relay, where an unanswered ping starts a failover. The
     /// interval there is a fifth of the time since the last message.
     pub failover_ping_interval: Duration,
+    /// From half of this time to all of it after a login at a replicated relay, the device opens an idle
+    /// connection to a follower. That one then reports a failover, which ends the frequent pings.
+    pub leader_watch_delay: Duration,
     /// The local address of connections. By default the kernel selects it.
     pub source_address: Option<IpAddr>,
     /// The proxy for relays and the directory. By default, that of `HTTPS_PROXY` and `NO_PROXY`.
@@ -55,6 +58,7 @@ impl Default for SessionOptions {
             retry_jitter: true,
             ping_interval: Duration::from_secs(48),
             failover_ping_interval: Duration::from_secs(1),
+            leader_watch_delay: Duration::from_secs(2),
             source_address: None,
             #[cfg(not(target_family = "wasm"))]
             proxy: ProxyRules::from_environment(),

@@ -32,6 +32,10 @@ impl RelayUrl {
         let (Self { host, port, path, .. }, version) = (self, vireo_protocol::PROTOCOL_VERSION);
         format!("wss://{host}:{port}{path}/v1/socket?protocol_version={version}")
     }
+
+    pub(super) fn to_watch_url(&self) -> String {
+        format!("wss://{}:{}{}/v1/leader", self.host, self.port, self.path)
+    }
 }
 
 impl FromStr for RelayUrl {

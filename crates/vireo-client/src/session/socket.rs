@@ -82,7 +82,7 @@ impl Socket {
     pub async fn open(
         url: &RelayUrl,
         options: &SessionOptions,
-        on_follower: OnFollower,
+        on_follower: OnFollower<'_>,
         initial_timer: InitialTimer,
         urgency: Urgency,
     ) -> Result<(Box<Self>, Hello)> {

@@ -17,6 +17,7 @@ use vireo_reliability::Backoff;
 
 use super::federation::NodeConnection;
 use super::login::Connector;
+use super::node_choice::NodeChoice;
 use super::options::{extend_for_long_outage, get_retry_after};
 use super::socket::Socket;
 use super::transport::probe_path;
@@ -96,7 +97,7 @@ impl Connector {
                 }
             }
             if path.has_spare_capacity(self.federation.options()).await? {
-                match self.attempt_login(None, Some(is_urgent.clone())).await {
+                match self.attempt_login(NodeChoice::Any, Some(is_urgent.clone())).await {
                     Err(error) if error.is_retryable() && !error.is_refusal(ErrorCode::Moved) => {
                         min_delay = get_retry_after(&error)
                     }

@@ -12,7 +12,7 @@ use crate::cli::WorkloadArguments;
 use crate::workload::Workload;
 
 /// Leaves room for churn under an open-file limit of 20,000.
-const MAX_DEVICES_PER_SHARD: usize = 12_000;
+const MAX_CONNECTIONS_PER_SHARD: usize = 12_000;
 /// Keeps a shard under half of its core, so that it adds little latency.
 const MESSAGE_RATE_PER_SHARD: f64 = 4_000.0;
 /// Keeps setup and audit short.
@@ -22,7 +22,8 @@ const ACCOUNTS_PER_SHARD: usize = 20_000;
 pub fn choose_shard_count(workload: &Workload) -> Result<usize> {
     let by_rate = (workload.get_peak_rate() / MESSAGE_RATE_PER_SHARD).ceil() as usize;
     let by_size = workload.accounts.count as usize / ACCOUNTS_PER_SHARD;
-    let by_descriptors = workload.estimate_online_device_count() / MAX_DEVICES_PER_SHARD + 1;
+    let by_descriptors =
+        workload.estimate_device_connection_count() / MAX_CONNECTIONS_PER_SHARD + 1;
     Ok(by_rate
         .max(by_size)
         .min(std::thread::available_parallelism()?.get() / 2)

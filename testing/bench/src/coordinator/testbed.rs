@@ -138,7 +138,7 @@ fn convert_round_trip(round_trip_ms: f64) -> Duration {
 
 fn count_proxy_processes(workload: &Workload) -> usize {
     let connection_count =
-        workload.relays.count.pow(2) / 2 + workload.estimate_online_device_count();
+        workload.relays.count.pow(2) / 2 + workload.estimate_device_connection_count();
     connection_count
         .div_ceil(CONNECTIONS_PER_PROXY)
         .max((workload.get_peak_rate() / MESSAGE_RATE_PER_PROXY) as usize + 1)

@@ -34,6 +34,7 @@ pub(super) fn validate_fleet(workload: &Workload) -> Result<()> {
     check_value("cell_count", fleet.cell_count, 1..workload.relays.count)?;
     check_value("machine_count", fleet.machine_count, 3..=100)?;
     check_value("spare_machine_count", fleet.spare_machine_count, 0..=100)?;
+    check_value("account_fraction", fleet.account_fraction.unwrap_or_default(), 0.0..=1.0)?;
     ensure!(
         workload.network == Network::default(),
         "[network] has round trips, which a fleet does not support"

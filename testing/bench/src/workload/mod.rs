@@ -70,8 +70,17 @@ impl Workload {
 
     /// Returns each relay's fraction of the accounts.
     pub fn get_relay_shares(&self) -> Vec<f64> {
-        let largest = self.relays.largest_relay_fraction.filter(|_| self.relays.count > 1);
-        let weights = (usize::from(largest.is_some())..self.relays.count)
+        let fleet_fraction = self.fleet.as_ref().and_then(|fleet| fleet.account_fraction);
+        let Some(fraction) = fleet_fraction else { return self.get_zipf_shares(self.relays.count) };
+        let peer_shares = self.get_zipf_shares(self.get_peer_count());
+        let mut shares = Vec::from_iter(peer_shares.iter().map(|share| share * (1.0 - fraction)));
+        shares.resize(self.relays.count, fraction / (self.relays.count - shares.len()) as f64);
+        shares
+    }
+
+    fn get_zipf_shares(&self, relay_count: usize) -> Vec<f64> {
+        let largest = self.relays.largest_relay_fraction.filter(|_| relay_count > 1);
+        let weights = (usize::from(largest.is_some())..relay_count)
             .map(|index| ((index + 1) as f64).powf(-self.relays.size_zipf_exponent));
         let scale = (1.0 - largest.unwrap_or_default()) / weights.clone().sum::<f64>();
         largest.into_iter().chain(weights.map(|weight| weight * scale)).collect()
@@ -107,8 +116,19 @@ impl Workload {
         ((self.network.client_round_trip_ms + relay_delay_ms) * MILLISECOND as f64) as Time
     }
 
-    /// Returns an upper estimate of the number of devices that are online at once.
-    pub fn estimate_online_device_count(&self) -> usize {
+    /// Returns an upper estimate of the devices' connections. A device of a replicated relay has two.
+    pub fn estimate_device_connection_count(&self) -> usize {
+        let is_replicated = |relay: &usize| {
+            *relay >= self.get_peer_count()
+                || get_relay_value(&self.relays.replica_counts, *relay) > Some(1)
+        };
+        let shares = self.get_relay_shares();
+        let replicated_share: f64 =
+            (0..shares.len()).filter(is_replicated).map(|relay| shares[relay]).sum();
+        (self.estimate_online_device_count() as f64 * (1.0 + replicated_share)) as usize
+    }
+
+    fn estimate_online_device_count(&self) -> usize {
         let (accounts, shares) = (&self.accounts, self.get_relay_shares());
         let connect_events =
             self.device_events.iter().filter(|event| event.kind == DeviceEventKind::Connect);

@@ -71,6 +71,7 @@ pub struct Fleet {
     pub machine_count: usize,
     #[serde(default)]
     pub spare_machine_count: usize,
+    pub account_fraction: Option<f64>,
     pub movable_cohort: Option<String>,
     #[serde(default)]
     pub config: toml::Table,

@@ -36,6 +36,11 @@ pub trait Backend: Send + Sync + 'static {
     /// Returns the client URL of the leader, if that is another node.
     fn get_leader_url(&self) -> Option<String>;
 
+    /// Returns this node's view of its replication group.
+    fn subscribe_replication_status(
+        &self,
+    ) -> tokio::sync::watch::Receiver<vireo_replication::Status>;
+
     /// Returns the invites of the current leadership term.
     fn get_invites(&self) -> Result<Arc<Invites>, ApiError>;
 

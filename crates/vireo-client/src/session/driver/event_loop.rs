@@ -11,6 +11,7 @@ use super::reconnection::TransferOutcome;
 use super::{CLOCK_REFRESH_INTERVAL, Driver};
 use crate::platform::time::{Instant, sleep};
 use crate::session::federation::NodeConnection;
+use crate::session::leader_watch::LeaderWatch;
 use crate::session::liveness::Liveness;
 use crate::session::socket::{Socket, SocketEvent};
 use crate::session::stall::Stall;
@@ -26,6 +27,7 @@ impl Driver {
         &mut self,
         connection: NodeConnection,
         failover: &mut Option<Failover>,
+        mut watch: Option<&mut LeaderWatch>,
     ) -> Result<NodeConnection> {
         let mut socket = connection.socket;
         self.clock_refresh_at = Instant::now() + CLOCK_REFRESH_INTERVAL;
@@ -36,6 +38,8 @@ impl Driver {
         let connector = self.connector.clone();
         let options = connector.federation.options();
         let mut liveness = Liveness::new(options, connector.is_home_replicated(), Instant::now());
+        watch.iter_mut().for_each(|watch| watch.reports.mark_changed());
+        let mut has_requested_watch = false;
         let mut timer = std::pin::pin!(sleep(options.ping_interval));
         let mut stall: Option<Stall> = None;
         loop {
@@ -64,13 +68,22 @@ impl Driver {
             let is_reading =
                 !self.subscription.as_ref().is_some_and(Subscription::is_blocking_reads);
             let (deadline, timeout) = self
-                .find_next_timeout(&socket, &liveness, is_reading, failover.is_some())
+                .find_next_timeout(
+                    &socket,
+                    &liveness,
+                    is_reading,
+                    failover.is_some() || has_requested_watch,
+                )
                 .unwrap_or((now + options.ping_interval, Timeout::Retry));
             if deadline <= now {
                 match timeout {
                     Timeout::Idle => {
                         socket.enqueue_ping();
                         liveness.pinged_at = Some(now);
+                    }
+                    Timeout::Failover if watch.is_some() => {
+                        watch.iter().for_each(|watch| watch.request_dial());
+                        has_requested_watch = true;
                     }
                     Timeout::Failover => {
                         let attempt = connector.clone().fail_over(socket.url.clone(), deadline);
@@ -134,6 +147,18 @@ impl Driver {
                     Ok(replacement) => return Ok(replacement),
                     Err(_) => *failover = None,
                 },
+                Some(Ok(())) = OptionFuture::from(watch.as_mut().map(|watch| watch.reports.changed())) => {
+                    let leader_url = watch.as_ref().and_then(|watch| watch.get_leader_url());
+                    if let Some(url) = leader_url.as_ref().filter(|&url| *url != socket.url) {
+                        return Err(Error::Unreachable(format!("{url} has become the relay's leader")));
+                    }
+                    has_requested_watch = false;
+                    let now = Instant::now();
+                    if liveness.record_watch_event(now, leader_url.is_some()) && is_reading {
+                        socket.enqueue_ping();
+                        liveness.pinged_at = Some(now);
+                    }
+                }
                 Some(result) = OptionFuture::from(stall.as_mut().map(|stall| &mut stall.replacement)) => {
                     return result;
                 }
@@ -177,7 +202,7 @@ impl Driver {
 enum Timeout {
     /// Nothing has been received: send a ping.
     Idle,
-    /// A ping or a submit is unanswered: try the relay's other nodes.
+    /// A ping or a submit is unanswered: open the leader watch, or without one try the relay's other nodes.
     Failover,
     /// A request or a ping is unanswered: look for a replacement.
     Response,

@@ -8,8 +8,10 @@ use vireo_protocol::{ErrorCode, RouteRank};
 use vireo_reliability::{Backoff, Jitter};
 
 use super::Driver;
-use crate::platform::time::Instant;
+use crate::platform::time::{Instant, timeout};
 use crate::session::federation::NodeConnection;
+use crate::session::login::ELECTION_TIME;
+use crate::session::node_choice::NodeChoice;
 use crate::session::options::MAX_RETRY_DELAY;
 use crate::{Error, Result};
 
@@ -104,7 +106,8 @@ impl Driver {
             self.is_reset_requested = false;
             let url = connection.socket.url.clone();
             let mut failover = None;
-            let result = self.serve_connection(connection, &mut failover).await;
+            let mut watch = self.connector.watch_leader(&connection);
+            let result = self.serve_connection(connection, &mut failover, watch.as_mut()).await;
             self.abandon_unanswered_requests();
             match result {
                 Ok(replacement) => connection = replacement,
@@ -115,9 +118,15 @@ impl Driver {
                 {
                     let connector = self.connector.clone();
                     connector.handle_error(&error).await;
+                    if let Some(mut watch) = watch.filter(|watch| watch.get_leader_url().is_some())
+                    {
+                        let successor = timeout(ELECTION_TIME, watch.wait_for_successor(&url));
+                        _ = self.wait_disconnected(successor.boxed()).await;
+                        return error;
+                    }
                     let attempt = match failover {
                         Some(attempt) => attempt,
-                        None => connector.attempt_login(Some(&url), None).boxed(),
+                        None => connector.attempt_login(NodeChoice::Except(&url), None).boxed(),
                     };
                     match self.wait_disconnected(attempt).await {
                         Ok(replacement) => connection = replacement,

@@ -31,17 +31,17 @@ pub(in crate::session) struct Stream {
 pub(in crate::session) async fn open_stream(
     url: &RelayUrl,
     _: &SessionOptions,
-    on_follower: OnFollower,
+    on_follower: OnFollower<'_>,
     stall_timeout: Duration,
     _: Urgency,
 ) -> io::Result<OpenedStream> {
-    let result = open_node(url, stall_timeout).await;
+    let result = open_node(url, on_follower, stall_timeout).await;
     if result.is_err()
         && on_follower == OnFollower::Redirect
         && let Ok(Some(leader_url)) =
             timeout(stall_timeout, SendWrapper::new(fetch_leader_url(url))).await
     {
-        return open_node(&leader_url, stall_timeout).await;
+        return open_node(&leader_url, on_follower, stall_timeout).await;
     }
     result
 }
@@ -54,10 +54,15 @@ fn list_schemes(url: &RelayUrl, plain: &'static str, secure: &'static str) -> Ve
     if is_loopback { vec![plain, secure] } else { vec![secure] }
 }
 
-async fn open_node(url: &RelayUrl, stall_timeout: Duration) -> io::Result<OpenedStream> {
+async fn open_node(
+    url: &RelayUrl,
+    on_follower: OnFollower<'_>,
+    stall_timeout: Duration,
+) -> io::Result<OpenedStream> {
     let mut result = Err(io::ErrorKind::AddrNotAvailable.into());
     for scheme in list_schemes(url, "ws", "wss") {
-        result = open_url(&url.to_socket_url().replacen("wss", scheme, 1), stall_timeout).await;
+        result =
+            open_url(&on_follower.format_url(url).replacen("wss", scheme, 1), stall_timeout).await;
         if !result.as_ref().is_err_and(|error| error.kind() != io::ErrorKind::TimedOut) {
             break;
         }

@@ -31,7 +31,7 @@ use crate::session::{RelayUrl, SessionOptions};
 pub(in crate::session) async fn open_stream(
     url: &RelayUrl,
     options: &SessionOptions,
-    on_follower: OnFollower,
+    on_follower: OnFollower<'_>,
     stall_timeout: Duration,
     urgency: Urgency,
 ) -> io::Result<OpenedStream> {
@@ -69,8 +69,9 @@ pub(in crate::session) async fn open_stream(
         .read_buffer_size(READ_BUFFER_BYTES)
         .max_message_size(Some(MAX_FRAME_BYTES))
         .max_frame_size(Some(MAX_FRAME_BYTES));
-    let mut request = url.to_socket_url().into_client_request().map_err(io::Error::other)?;
-    if on_follower == OnFollower::Wait {
+    let mut request =
+        on_follower.format_url(url).into_client_request().map_err(io::Error::other)?;
+    if let OnFollower::Wait | OnFollower::WaitAmong(_) = on_follower {
         request.headers_mut().insert(WAIT_FOR_LEADERSHIP_HEADER, 1.into());
     }
     let requested_at = BootInstant::now();
@@ -81,9 +82,14 @@ pub(in crate::session) async fn open_stream(
         }
         Err(error) => error,
     };
-    match parse_leader_url(&error).filter(|_| on_follower == OnFollower::Redirect) {
-        Some(mut leader_url) => {
-            leader_url.relay = url.relay;
+    let mut leader_url = parse_leader_url(&error);
+    leader_url.iter_mut().for_each(|leader_url| leader_url.relay = url.relay);
+    let is_followed = |leader_url: &RelayUrl| match on_follower {
+        OnFollower::WaitAmong(urls) => !urls.contains(leader_url),
+        _ => on_follower == OnFollower::Redirect,
+    };
+    match leader_url.filter(is_followed) {
+        Some(leader_url) => {
             Box::pin(open_stream(&leader_url, options, OnFollower::Wait, stall_timeout, None)).await
         }
         None => Err(io::Error::other(error)),

@@ -20,15 +20,26 @@ pub(super) use self::{
     handshake::{open_stream, probe_path},
     native_stream::Stream,
 };
+use super::RelayUrl;
 use crate::platform::time::{BootInstant, sleep};
 
 /// What [`open_stream`] does at a node that is not its relay's leader.
 #[derive(Clone, Copy, PartialEq)]
-pub(super) enum OnFollower {
+pub(super) enum OnFollower<'a> {
     /// Waits for the node to win an election. The caller tries the other nodes meanwhile.
     Wait,
+    /// Like `Wait`, and then like `Redirect` if the leader is none of these nodes.
+    WaitAmong(&'a [RelayUrl]),
     /// Connects to the leader that the node names.
     Redirect,
+    /// Opens `/v1/leader` instead of a session.
+    Watch,
+}
+
+impl OnFollower<'_> {
+    fn format_url(self, url: &RelayUrl) -> String {
+        if self == Self::Watch { url.to_watch_url() } else { url.to_socket_url() }
+    }
 }
 
 /// A WebSocket that has just been opened.

@@ -3,6 +3,7 @@
 mod account;
 mod attachments;
 pub mod extract;
+mod leader_watch;
 mod messages;
 pub(crate) mod problem;
 mod public;
@@ -34,6 +35,7 @@ use super::service::Service;
 pub(super) fn build_router(service: Arc<Service>) -> Router {
     let public_routes = Router::from(public::build_routes())
         .route("/v1/openapi.json", get(get_document))
+        .route("/v1/leader", get(leader_watch::upgrade_to_leader_watch))
         .route("/v1/socket", get(upgrade::upgrade_to_socket))
         .route_layer(map_request_with_state(service.clone(), limit_anonymous_request));
     // Credentials are bearer tokens and never cookies, so any origin may call the API.
