@@ -236,6 +236,27 @@ async fn old_client_and_relay_get_the_outcomes_of_a_suspension_and_a_closed_acco
 }
 
 /// Moves each account to the other relay and back, each time with unresolved messages.
+#[tokio::test]
+#[ignore = "needs the previous release"]
+async fn drain_moves_a_deleted_account_only_to_a_relay_that_keeps_it_deleted() {
+    let federation = start_with_new_directory().await;
+    let create = ["account", "create", "--relay", &federation.get_relay(NEW).url];
+    let user = federation.run_user_command("user", &create).await.expect_success().pop().unwrap();
+    let account = user["account"].as_str().unwrap();
+    let run_admin = async |index, arguments: &[&str]| {
+        let result = federation.get_node(index).run_admin_command(arguments).await;
+        format!("{result:?}")
+    };
+    run_admin(NEW, &["delete", account, "--yes"]).await;
+    run_admin(NEW, &["drain"]).await;
+    wait_until(async || run_admin(NEW, &["drain", "--list"]).await.contains("is deleted")).await;
+    upgrade_node(federation.get_node(OLD)).await;
+    wait_until(async || {
+        run_admin(OLD, &["delete", account, "--status"]).await.contains("\"erased\"")
+    })
+    .await;
+}
+
 async fn check_messages_moves_and_restores(federation: &TestFederation) {
     let accounts = [federation.create_account(OLD).await, federation.create_account(NEW).await];
     let mut expected = Vec::new();

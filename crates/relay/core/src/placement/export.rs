@@ -19,8 +19,8 @@ use super::rows::{TRANSFERRED_TABLES, find_invalid_envelope, get_row_kind};
 use crate::account::AccountTransaction;
 use crate::damage::{UnreadableRow, ignore_damage};
 use crate::store::{
-    AccountEntry, Hosting, INITIAL_DIGEST, Page, RowKind, Stage, StorageId, Table, count_rows,
-    extend_digest,
+    AccountEntry, Header, Hosting, INITIAL_DIGEST, Page, RowKind, Stage, StorageId, Table,
+    count_rows, extend_digest,
 };
 use crate::{Host, Output, Result, Rule};
 
@@ -321,7 +321,9 @@ impl PlacementHandler<'_> {
             Ok(rows) => rows,
             Err(row) => return self.handle_export_error(hosting, row).map(|()| None),
         };
-        if self.refuse_invalid_envelope(&export, &rows) {
+        if self.refuse_invalid_envelope(&export, &rows)
+            || self.refuse_deleted_account(&export, &header)
+        {
             return Ok(None);
         }
         // Only its user's own move may open such an account again.
@@ -387,6 +389,22 @@ impl PlacementHandler<'_> {
             export.pull.route.home
         ));
         true
+    }
+
+    /// Returns whether a drain or takeover would reopen an account that an operator has deleted, because
+    /// protocol version 3 has no such state. Only its user may do that.
+    fn refuse_deleted_account(&mut self, export: &Export, header: &Header) -> bool {
+        let route = &export.pull.route;
+        let is_refused =
+            export.protocol_version < 4 && route.standby && header.is_erased() && !header.is_closed;
+        if is_refused {
+            self.record_export_failure(format!(
+                "the account is deleted, so it can move only to a relay of protocol version 4, and {} \
+                 has version 3",
+                route.home
+            ));
+        }
+        is_refused
     }
 
     fn record_export_failure(&mut self, cause: String) {
