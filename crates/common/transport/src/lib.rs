@@ -6,6 +6,7 @@
 pub mod affinity;
 mod arrival;
 mod congestion;
+mod connection_shares;
 mod device;
 mod dialer;
 mod frame;
@@ -24,6 +25,7 @@ mod verifier;
 
 pub use arrival::{Arrival, ArrivalMonitor, MonitoredStream};
 pub use congestion::{LINK_MONITOR, LinkMonitor, LossWatch};
+pub use connection_shares::ConnectionShares;
 pub use device::{
     accepts_any_key, build_device_client_config, build_device_server_config,
     build_web_client_config,

@@ -8,7 +8,6 @@ mod audit_log;
 mod clock;
 mod config;
 mod connections;
-mod device_connections;
 mod fleets;
 mod history_check;
 mod impairment;

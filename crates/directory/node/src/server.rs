@@ -23,7 +23,6 @@ use vireo_protocol::{ApiError, MIRROR_PROTOCOLS, RelayId};
 use vireo_reliability::ProgressReporter;
 use vireo_transport::{Accepted, Arrival, FrameCodec, Listener, get_open_file_limit};
 
-use crate::device_connections::DeviceConnections;
 use crate::service::Service;
 
 /// The limits of a class of clients. Devices cannot exhaust those of the relays.
@@ -66,7 +65,7 @@ pub(crate) async fn serve_clients(
     let connection_count = DEVICE_LIMITS.connection_count.min(get_open_file_limit() / 4);
     let relays = ClientClass::new(RELAY_LIMITS);
     let devices = ClientClass::new(Limits { connection_count, ..DEVICE_LIMITS });
-    let mut device_connections = DeviceConnections::default();
+    let mut device_connections = vireo_transport::ConnectionShares::default();
     let mut connections = JoinSet::new();
     loop {
         service.metrics.connections.set(connections.len() as i64);

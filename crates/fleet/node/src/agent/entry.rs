@@ -9,12 +9,13 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use tokio::io::{AsyncWriteExt, copy_bidirectional};
 use tokio::net::{TcpListener, TcpSocket, TcpStream};
-use tokio::sync::Semaphore;
+use tokio::task::JoinSet;
 use tokio::time::timeout;
 use tokio_util::task::AbortOnDropHandle;
 use vireo_fleet_core::{CellPhase, NodePort, NodeReport, VOTER_COUNT};
 use vireo_transport::{
-    Balancers, bind_tcp_listener, format_proxy_header, read_proxy_header, select_interface,
+    Balancers, ConnectionShares, bind_tcp_listener, format_proxy_header, read_proxy_header,
+    select_interface,
 };
 
 use super::Assignment;
@@ -75,8 +76,10 @@ impl Entry {
         state.balancers = settings.config.balancers.clone();
         let address = SocketAddr::new(interface, settings.config.get_entry_port());
         if state.listener.as_ref().is_none_or(|(current, _)| *current != address) {
+            // Each takes two descriptors, and the agent's API needs some too.
+            let max_count = MAX_CONNECTION_COUNT.min(vireo_transport::get_open_file_limit() / 4);
             let result = bind_tcp_listener(address)
-                .map(|listener| tokio::spawn(self.clone().accept_connections(listener)));
+                .map(|listener| tokio::spawn(self.clone().accept_connections(listener, max_count)));
             state.error = result
                 .as_ref()
                 .err()
@@ -85,37 +88,51 @@ impl Entry {
         }
     }
 
-    async fn accept_connections(self: Arc<Self>, listener: TcpListener) {
-        // Each takes two descriptors, and the agent's API needs some too.
-        let permits = Arc::new(Semaphore::new(
-            MAX_CONNECTION_COUNT.min(vireo_transport::get_open_file_limit() / 4),
-        ));
-        while let Ok(permit) = permits.clone().acquire_owned().await {
-            let Ok((stream, address)) = listener.accept().await else {
-                tokio::time::sleep(ACCEPT_RETRY_DELAY).await;
-                continue;
-            };
-            let entry = self.clone();
-            tokio::spawn(async move {
-                if let Ok(Err(error)) =
-                    timeout(CONNECTION_LIFETIME, entry.forward_connection(stream, address.ip()))
-                        .await
-                {
-                    tracing::debug!(%error, "a connection to the entry port failed");
+    /// Above `max_connection_count`, a new connection replaces one of the address with the most.
+    async fn accept_connections(
+        self: Arc<Self>,
+        listener: TcpListener,
+        max_connection_count: usize,
+    ) {
+        let (mut header_tasks, mut forwarding_tasks) = (JoinSet::new(), JoinSet::new());
+        let mut shares = ConnectionShares::default();
+        loop {
+            let (stream, client) = tokio::select! {
+                biased;
+                Some(result) = forwarding_tasks.join_next_with_id() => {
+                    shares.remove_task(result.map_or_else(|error| error.id(), |(id, ())| id));
+                    continue;
                 }
-                drop(permit);
-            });
+                Some(result) = header_tasks.join_next() => match result {
+                    Ok(Some(connection)) => connection,
+                    _ => continue,
+                },
+                result = listener.accept(), if header_tasks.len() < max_connection_count => match result {
+                    Ok((stream, address)) if self.0.lock().balancers.contains_address(address.ip()) => {
+                        header_tasks.spawn(read_client_address(stream, address.ip()));
+                        continue;
+                    }
+                    Ok((stream, address)) => (stream, address.ip()),
+                    Err(_) => {
+                        tokio::time::sleep(ACCEPT_RETRY_DELAY).await;
+                        continue;
+                    }
+                },
+            };
+            if shares.count_tasks() < max_connection_count || shares.evict_task_for(client) {
+                let entry = self.clone();
+                let task = forwarding_tasks.spawn(async move {
+                    let forward = entry.forward_connection(stream, client);
+                    if let Ok(Err(error)) = timeout(CONNECTION_LIFETIME, forward).await {
+                        tracing::debug!(%error, "a connection to the entry port failed");
+                    }
+                });
+                shares.add_task(client, task);
+            }
         }
     }
 
-    async fn forward_connection(
-        &self,
-        mut stream: TcpStream,
-        mut client: IpAddr,
-    ) -> io::Result<()> {
-        if self.0.lock().balancers.contains_address(client) {
-            client = read_proxy_header(&mut stream).await?.unwrap_or(client);
-        }
+    async fn forward_connection(&self, mut stream: TcpStream, client: IpAddr) -> io::Result<()> {
         let target =
             self.0.lock().targets.iter_mut().min_by_key(|(_, load)| *load).map(|(target, load)| {
                 *load += 1;
@@ -139,9 +156,50 @@ impl Entry {
     }
 }
 
+async fn read_client_address(
+    mut stream: TcpStream,
+    balancer: IpAddr,
+) -> Option<(TcpStream, IpAddr)> {
+    let client = timeout(HEADER_TIMEOUT, read_proxy_header(&mut stream)).await.ok()?.ok()?;
+    Some((stream, client.unwrap_or(balancer)))
+}
+
 /// Above any number of accounts, so that a remote leader is used only if no local one serves.
 const REMOTE_TARGET_PENALTY: u64 = 1 << 40;
 const MAX_CONNECTION_COUNT: usize = 8192;
 /// A device stays only for the first frame, which a slow link delivers within this time.
 const CONNECTION_LIFETIME: Duration = Duration::from_secs(60);
+const HEADER_TIMEOUT: Duration = Duration::from_secs(5);
 const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(100);
+
+#[cfg(test)]
+mod tests {
+    use tokio::io::AsyncReadExt;
+
+    use super::*;
+
+    #[tokio::test]
+    async fn address_that_holds_all_connections_yields_one_to_another() {
+        let node = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let (entry, entry_address) = (Arc::new(Entry::default()), listener.local_addr().unwrap());
+        entry.0.lock().targets = vec![(Target::Local(node.local_addr().unwrap()), 0)];
+        let _task = AbortOnDropHandle::new(tokio::spawn(entry.accept_connections(listener, 3)));
+        let connect_from = async |host: u8| {
+            let socket = TcpSocket::new_v4().unwrap();
+            socket.bind(([127, 0, 0, host], 0).into()).unwrap();
+            socket.connect(entry_address).await.unwrap()
+        };
+        let mut connections = Vec::new();
+        for host in [2, 2, 2, 3] {
+            let client = connect_from(host).await;
+            let accept = timeout(Duration::from_secs(30), node.accept());
+            let (mut forwarded, _) = accept.await.unwrap().unwrap();
+            let address = read_proxy_header(&mut forwarded).await.unwrap();
+            assert_eq!(address, Some([127, 0, 0, host].into()));
+            connections.push((client, forwarded));
+        }
+        assert!(connections[0].0.read_u8().await.is_err(), "the oldest connection is open");
+        assert!(connect_from(2).await.read_u8().await.is_err(), "a fourth connection is open");
+    }
+}

@@ -1,24 +1,33 @@
-//! Shares the connections of devices, which anyone may open, among their addresses.
+//! Shares connections that anyone may open among their addresses.
 
 use std::collections::{HashMap, VecDeque};
 use std::net::IpAddr;
 
 use tokio::task::{AbortHandle, Id};
-use vireo_transport::get_prefix;
 
+use crate::get_prefix;
+
+/// The tasks of a listener's connections.
 #[derive(Default)]
-pub(crate) struct DeviceConnections {
+pub struct ConnectionShares {
     /// The connection tasks of each address prefix, oldest first.
     tasks: HashMap<IpAddr, VecDeque<AbortHandle>>,
     prefixes: HashMap<Id, IpAddr>,
 }
 
-impl DeviceConnections {
+impl ConnectionShares {
+    /// Returns the number of tasks.
+    pub fn count_tasks(&self) -> usize {
+        self.prefixes.len()
+    }
+
+    /// Counts `task` for `address`.
     pub fn add_task(&mut self, address: IpAddr, task: AbortHandle) {
         self.prefixes.insert(task.id(), get_prefix(address));
         self.tasks.entry(get_prefix(address)).or_default().push_back(task);
     }
 
+    /// Forgets a task, if it is known.
     pub fn remove_task(&mut self, id: Id) {
         if let Some(prefix) = self.prefixes.remove(&id)
             && let Some(tasks) = self.tasks.get_mut(&prefix)
