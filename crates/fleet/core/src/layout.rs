@@ -22,7 +22,7 @@ pub struct CellLayout<'a> {
     pub group: &'a GroupReport,
     /// The machine whose node has that view, which is the leader's if its agent is reachable.
     pub reporter_index: usize,
-    /// The voters.
+    /// The voters, with the leader last.
     pub voters: Vec<Member>,
     /// The nodes that copy the store, or will.
     pub joiners: Vec<Member>,
@@ -37,6 +37,8 @@ pub struct Member {
     pub machine_index: Option<usize>,
     /// Whether it is known to count toward the quorum.
     pub is_healthy: bool,
+    /// See [`NodeReport::is_stalled`].
+    pub is_stalled: bool,
 }
 
 impl CellLayout<'_> {
@@ -66,6 +68,9 @@ impl<'a> Layout<'a> {
     /// Nodes are placed first. Only while every cell is stable does an upgrade continue, and only
     /// after that are leaders spread.
     pub fn decide_steps(&self) -> Vec<Step> {
+        if !self.has_majority() {
+            return Vec::new();
+        }
         let steps = self.decide_placement();
         if !steps.is_empty() || !self.is_stable() {
             return steps;
@@ -77,6 +82,9 @@ impl<'a> Layout<'a> {
     /// Returns the plan with what the observation has decided, which is stored before any step.
     pub fn update_plan(&self) -> Plan {
         let mut plan = self.plan.clone();
+        if !self.has_majority() {
+            return plan;
+        }
         for (cell, layout) in plan.cells.iter_mut().zip(&self.cells) {
             cell.is_founded |= layout.is_some();
         }
@@ -94,6 +102,11 @@ impl<'a> Layout<'a> {
         self.is_stable() && self.decide_steps().is_empty() && self.update_plan() == *self.plan
     }
 
+    /// Returns whether most machines are reachable. Otherwise the others may obey another controller.
+    pub fn has_majority(&self) -> bool {
+        self.plan.has_majority(|index| self.list_nodes(index).is_some())
+    }
+
     /// Returns the report of a machine's node of a cell.
     pub fn get_node(&self, machine_index: usize, cell_index: usize) -> Option<&'a NodeReport> {
         self.list_nodes(machine_index)?.iter().find(|node| node.cell_index == cell_index)
@@ -102,7 +115,7 @@ impl<'a> Layout<'a> {
     /// Returns the nodes of a machine, or `None` if it is unreachable.
     pub fn list_nodes(&self, machine_index: usize) -> Option<&'a [NodeReport]> {
         match &self.observation[machine_index] {
-            MachineState::Reachable(nodes) => Some(nodes),
+            MachineState::Reachable { nodes, .. } => Some(nodes),
             MachineState::Unreachable(_) => None,
         }
     }
@@ -110,6 +123,17 @@ impl<'a> Layout<'a> {
     pub(crate) fn is_dead(&self, machine_index: usize) -> bool {
         matches!(self.observation[machine_index], MachineState::Unreachable(duration)
             if duration >= self.replacement_delay || self.plan.machines[machine_index].is_removed)
+    }
+
+    pub(crate) fn is_stalled(&self, machine_index: usize, cell_index: usize) -> bool {
+        self.get_node(machine_index, cell_index).is_some_and(|node| node.is_stalled)
+    }
+
+    pub(crate) fn accepts_nodes(&self, machine_index: usize) -> bool {
+        matches!(
+            &self.observation[machine_index],
+            MachineState::Reachable { accepts_nodes: true, .. }
+        )
     }
 
     pub(crate) fn get_address(&self, machine_index: usize, cell_index: usize) -> String {
@@ -172,19 +196,30 @@ impl<'a> Layout<'a> {
             let is_ready =
                 |index| self.get_node(index, cell_index).is_some_and(|node| node.is_ready);
             let is_healthy = member.is_responsive && machine_index.is_none_or(is_ready);
-            let located = Member { address: member.address.clone(), machine_index, is_healthy };
+            let is_stalled = machine_index.is_some_and(|index| self.is_stalled(index, cell_index));
+            let located =
+                Member { address: member.address.clone(), machine_index, is_healthy, is_stalled };
             if member.is_voter {
                 voters.push(located);
             } else if !voter_addresses.contains(&member.address) {
                 joiners.push(located);
             }
         }
+        // Of the voters that are equally good to move, the first leaves.
+        voters.sort_by_key(|voter| voter.address == group.leader);
         for index in self.list_machines() {
             let address = self.get_address(index, cell_index);
-            if self.get_node(index, cell_index).is_some_and(|node| node.is_joining)
+            if self
+                .get_node(index, cell_index)
+                .is_some_and(|node| node.is_joining && !node.is_stalled)
                 && group.members.iter().all(|member| member.address != address)
             {
-                joiners.push(Member { address, machine_index: Some(index), is_healthy: false });
+                joiners.push(Member {
+                    address,
+                    machine_index: Some(index),
+                    is_healthy: false,
+                    is_stalled: false,
+                });
             }
         }
         Some(CellLayout { group, reporter_index, voters, joiners })

@@ -14,8 +14,12 @@ impl Layout<'_> {
         counts
     }
 
-    /// Returns one transfer, because each reconnects all devices of a cell.
+    /// Returns one transfer, because each reconnects all devices of a cell. That would prolong a congestion.
     pub(crate) fn decide_leader_transfer(&self) -> Option<Step> {
+        let mut nodes = self.list_machines().filter_map(|index| self.list_nodes(index)).flatten();
+        if nodes.any(|node| node.was_congested) {
+            return None;
+        }
         let counts = self.count_leaders();
         let mut sources = Vec::from_iter(self.list_machines());
         sources.sort_by_key(|&index| Reverse(counts[index]));

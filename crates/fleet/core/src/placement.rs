@@ -3,6 +3,8 @@
 //! A node moves in three steps, each decided from a new observation: an empty node joins, the
 //! voter without which the cell costs least is removed, and its files are deleted.
 
+use std::collections::BTreeMap;
+
 use crate::{Action, Cell, CellLayout, CellPhase, Layout, Member, Plan, Step, VOTER_COUNT};
 
 /// The number of stores that a machine copies at once.
@@ -18,22 +20,39 @@ struct Cost {
     shared_domain_count: usize,
     /// The nodes of other cells on the same machines.
     load: usize,
+    /// The other cells on each pair of its machines. With few, the leaders of a dead machine pass to
+    /// different machines, and a slow one is in the remaining quorum of few cells.
+    overlap: usize,
 }
 
 /// The machine of each node; `None` for one outside the fleet.
 type Placement = Vec<Option<usize>>;
 
-/// The number of nodes that each machine has once the moves in progress have ended.
-struct Loads(Vec<usize>);
+/// The nodes once the moves in progress have ended.
+struct Loads {
+    /// By machine.
+    node_counts: Vec<usize>,
+    /// The number of cells that two machines have in common.
+    pair_counts: BTreeMap<(usize, usize), usize>,
+}
 
 impl Loads {
     fn add_nodes(&mut self, placement: &Placement) {
-        placement.iter().flatten().for_each(|&index| self.0[index] += 1);
+        placement.iter().flatten().for_each(|&index| self.node_counts[index] += 1);
+        list_pairs(placement).for_each(|pair| *self.pair_counts.entry(pair).or_default() += 1);
     }
 
     fn remove_nodes(&mut self, placement: &Placement) {
-        placement.iter().flatten().for_each(|&index| self.0[index] -= 1);
+        placement.iter().flatten().for_each(|&index| self.node_counts[index] -= 1);
+        list_pairs(placement).for_each(|pair| *self.pair_counts.entry(pair).or_default() -= 1);
     }
+}
+
+fn list_pairs(placement: &Placement) -> impl Iterator<Item = (usize, usize)> {
+    let machines = || placement.iter().flatten().copied();
+    machines()
+        .flat_map(move |first| machines().map(move |second| (first, second)))
+        .filter(|(first, second)| first < second)
 }
 
 impl Layout<'_> {
@@ -104,7 +123,8 @@ impl Layout<'_> {
             // The first founder is the first leader.
             indices.sort_by_key(|&index| founder_counts[index]);
             founder_counts[indices[0]] += 1;
-            loads.add_nodes(&placement.split_off(known_count));
+            loads.remove_nodes(&placement[..known_count].to_vec());
+            loads.add_nodes(&placement);
             cell.founders
                 .extend(indices.into_iter().map(|index| self.get_address(index, cell_index)));
         }
@@ -123,7 +143,8 @@ impl Layout<'_> {
                 .collect(),
         };
         let mut placements = Vec::from_iter(self.cells.iter().enumerate().map(list_machines));
-        let mut loads = Loads(vec![0; self.plan.machines.len()]);
+        let mut loads =
+            Loads { node_counts: vec![0; self.plan.machines.len()], pair_counts: BTreeMap::new() };
         placements.iter().for_each(|placement| loads.add_nodes(placement));
         for placement in &mut placements {
             loads.remove_nodes(placement);
@@ -194,7 +215,9 @@ impl Layout<'_> {
                     (is_erased(index) && !is_removed).then(|| (index, create_joiner(cell))),
                 );
             } else if let Some(node) = self.get_node(index, cell_index)
-                && (!includes_machine(&cell.joiners) || (is_removed && !node.is_running))
+                && (!includes_machine(&cell.joiners)
+                    || node.is_stalled
+                    || (is_removed && !node.is_running))
             {
                 actions.push((index, Action::DeleteNode));
             }
@@ -210,7 +233,9 @@ impl Layout<'_> {
     /// Removes the worst of too many voters, unless the cell would then tolerate fewer failures.
     fn decide_removal(&self, cell: &CellLayout, loads: &Loads) -> Option<(usize, Action)> {
         let mut others = cell.voters.clone();
-        let is_useless = |voter: &Member| !voter.is_healthy && self.is_leaving(voter.machine_index);
+        let is_useless = |voter: &Member| {
+            !voter.is_healthy && (voter.is_stalled || self.is_leaving(voter.machine_index))
+        };
         let worst_index = others.iter().position(is_useless);
         let worst = others.remove(
             worst_index.unwrap_or_else(|| self.find_worst_node(&to_placement(&cell.voters), loads)),
@@ -241,7 +266,8 @@ impl Layout<'_> {
         cell: &CellLayout,
         loads: &Loads,
     ) -> Option<(usize, Placement)> {
-        let current = to_placement(cell.voters.iter().chain(&cell.joiners));
+        let useful_voters = cell.voters.iter().filter(|voter| !voter.is_stalled);
+        let current = to_placement(useful_voters.chain(&cell.joiners));
         let is_complete = current.len() >= VOTER_COUNT;
         if is_complete && !cell.joiners.is_empty() {
             return None;
@@ -258,8 +284,9 @@ impl Layout<'_> {
         let current_cost = self.compute_cost(&current, loads);
         let is_urgent = (cost.dead_count, cost.leaving_count)
             < (current_cost.dead_count, current_cost.leaving_count);
-        (!is_complete || is_urgent || (cost < current_cost && cell.is_stable()))
-            .then_some((index, placement))
+        // A lower overlap alone is not worth a copy.
+        let is_better = cost < Cost { overlap: 0, ..current_cost };
+        (!is_complete || is_urgent || (is_better && cell.is_stable())).then_some((index, placement))
     }
 
     fn list_candidates(
@@ -269,6 +296,7 @@ impl Layout<'_> {
     ) -> impl Iterator<Item = usize> {
         self.list_machines().filter(move |&index| {
             !self.plan.machines[index].is_removed
+                && self.accepts_nodes(index)
                 && !placement.contains(&Some(index))
                 && self.lacks_node(index, cell_index)
         })
@@ -292,7 +320,8 @@ impl Layout<'_> {
             dead_count: machines().filter(|&index| self.is_dead(index)).count(),
             leaving_count: placement.iter().filter(|&&index| self.is_leaving(index)).count(),
             shared_domain_count: domains.iter().enumerate().map(count_repeats).sum(),
-            load: machines().map(|index| loads.0[index]).sum(),
+            load: machines().map(|index| loads.node_counts[index]).sum(),
+            overlap: list_pairs(placement).filter_map(|pair| loads.pair_counts.get(&pair)).sum(),
         }
     }
 

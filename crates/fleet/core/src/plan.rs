@@ -177,6 +177,12 @@ impl Plan {
         Ok(())
     }
 
+    /// Returns whether `is_counted` holds for the indices of over half of the machines that are not removed.
+    pub fn has_majority(&self, is_counted: impl Fn(usize) -> bool) -> bool {
+        let indices = (0..self.machines.len()).filter(|&index| !self.machines[index].is_removed);
+        2 * indices.clone().filter(|&index| is_counted(index)).count() > indices.count()
+    }
+
     /// Returns the indices of the cells in `phase`.
     pub fn list_cells(&self, phase: CellPhase) -> Vec<usize> {
         (0..self.cells.len()).filter(|&index| self.cells[index].phase == phase).collect()
@@ -202,6 +208,11 @@ impl Plan {
     pub fn get_revision(&self) -> Option<Revision> {
         let digest = self.revision_digests.last()?.clone();
         Some(Revision { number: self.revision_digests.len(), digest })
+    }
+
+    /// Returns whether `revision` is later than the current one.
+    pub fn precedes_revision(&self, revision: &Revision) -> bool {
+        self.revision_digests.len() < revision.number
     }
 
     /// Returns whether `revision` is this plan's current one or an earlier one.

@@ -10,8 +10,13 @@ pub type Observation = Vec<MachineState>;
 /// What the controller knows of one machine.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum MachineState {
-    /// Its agent has answered with these nodes.
-    Reachable(Vec<NodeReport>),
+    /// Its agent has answered.
+    Reachable {
+        /// Its nodes.
+        nodes: Vec<NodeReport>,
+        /// False for some time after it has deleted a stalled node.
+        accepts_nodes: bool,
+    },
     /// Its agent has not answered for this long.
     Unreachable(Duration),
 }
@@ -28,10 +33,15 @@ pub struct NodeReport {
     pub is_ready: bool,
     /// Whether it still asks its group for membership, which a removed node does not.
     pub is_joining: bool,
+    /// Whether it has never caught up, and has copied no data for the replacement delay, as when it
+    /// crashes repeatedly or lacks space.
+    pub is_stalled: bool,
     /// Whether the binary or the settings have changed since its process started.
     pub is_outdated: bool,
     /// Whether it would pass leadership on, as with a nearly full disk.
     pub is_impaired: bool,
+    /// Whether its link has been congested in the last minutes.
+    pub was_congested: bool,
     /// Its group, if it has caught up and knows a leader with a quorum.
     pub group: Option<GroupReport>,
     /// The replication addresses of the voters that it last knew.

@@ -26,7 +26,7 @@ pub enum Action {
         /// Whether it creates the group, if a majority of `peers` has none.
         is_founder: bool,
     },
-    /// Stops a node that is not a member, and deletes its files.
+    /// Stops a node that is not a voter, and deletes its files.
     DeleteNode,
     /// Restarts a node with the current binary and settings.
     RestartNode,
@@ -50,7 +50,9 @@ impl Action {
         let Some(node) = node else { return matches!(self, Self::CreateNode { .. }) };
         match self {
             Self::CreateNode { .. } => false,
-            Self::DeleteNode => node.group.is_none() && !(node.is_running && node.is_joining),
+            Self::DeleteNode => {
+                node.group.is_none() && (node.is_stalled || !(node.is_running && node.is_joining))
+            }
             Self::RestartNode => node.is_outdated,
             Self::RemoveMember { voters, .. } => {
                 node.group.as_ref().is_some_and(|group| group.list_voters() == *voters)

@@ -24,8 +24,8 @@ const MAX_FRAME_BYTES: usize = 16 << 20;
 pub(crate) enum Request {
     /// Answered with a [`MachineReport`]. A controller names itself, and gets a ticket.
     Report { controller: Option<String> },
-    /// Stores a later revision.
-    Configure { plan: Plan, settings: Box<MachineSettings> },
+    /// Stores another revision.
+    Configure { ticket: Ticket, plan: Plan, settings: Box<MachineSettings> },
     /// One step of the controller. `key_seed` is the cell's key, for a new node.
     Execute {
         ticket: Ticket,
@@ -65,6 +65,9 @@ pub struct MachineReport {
     pub ticket: Option<Ticket>,
     /// Why it does not accept the connections to the fleet's URL.
     pub entry_error: Option<String>,
+    /// Why it gets no new node for now.
+    #[serde(default)]
+    pub node_error: Option<String>,
     /// Its nodes.
     pub nodes: Vec<NodeReport>,
 }

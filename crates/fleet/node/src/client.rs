@@ -29,7 +29,10 @@ impl Survey {
         mut get_outage_duration: impl FnMut(usize) -> Duration,
     ) -> Observation {
         let convert = |(index, result): (usize, &Result<MachineReport>)| match result {
-            Ok(report) => MachineState::Reachable(report.nodes.clone()),
+            Ok(report) => MachineState::Reachable {
+                nodes: report.nodes.clone(),
+                accepts_nodes: report.node_error.is_none(),
+            },
             Err(_) => MachineState::Unreachable(get_outage_duration(index)),
         };
         self.0.iter().enumerate().map(convert).collect()
@@ -41,9 +44,21 @@ impl Survey {
     }
 
     /// Fails if a machine has a revision that `plan` lacks. `machines` are the surveyed ones.
+    ///
+    /// A controller acts only once most machines have its revision. One that has reached fewer, and is
+    /// no later than that of `plan`, has therefore had no effect, and is replaced.
     pub fn check_revisions(&self, machines: &[Machine], plan: &Plan) -> Result<(), FleetError> {
+        let follows_plan = |index: usize| {
+            let mut reports = self.list_reports();
+            let report = reports.find(|&(other, _)| machines[other].id == plan.machines[index].id);
+            let revision = report.and_then(|(_, report)| report.revision.as_ref());
+            revision.is_some_and(|revision| plan.includes_revision(revision))
+        };
         let is_newer = |report: &MachineReport| {
-            report.revision.as_ref().is_some_and(|revision| !plan.includes_revision(revision))
+            report.revision.as_ref().is_some_and(|revision| {
+                !plan.includes_revision(revision)
+                    && (plan.precedes_revision(revision) || !plan.has_majority(follows_plan))
+            })
         };
         match self.list_reports().find(|(_, report)| is_newer(report)) {
             Some((index, _)) => Err(FleetError::OutdatedPlan(machines[index].get_address())),

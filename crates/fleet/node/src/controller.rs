@@ -18,8 +18,13 @@ pub async fn run_controller(fleet: &Fleet, report_step: impl Fn(&Plan, &Step)) -
     fleet.read_config()?;
     let host = rustix::system::uname().nodename().to_string_lossy().into_owned();
     let name = format!("process {} on {host} ({:08x})", std::process::id(), rand::random::<u32>());
-    let mut controller =
-        Controller { fleet, name, outage_starts: HashMap::new(), conflict_start: None };
+    let mut controller = Controller {
+        fleet,
+        name,
+        outage_starts: HashMap::new(),
+        conflict_start: None,
+        next_transfer_time: Instant::now(),
+    };
     let mut last_error = None;
     loop {
         let result = controller.run_round(&report_step).await;
@@ -45,6 +50,8 @@ struct Controller<'a> {
     outage_starts: HashMap<MachineId, Instant>,
     /// Since when another controller has held the lease of some machine.
     conflict_start: Option<Instant>,
+    /// When the devices of the last cell whose leadership it transferred have had time to reconnect.
+    next_transfer_time: Instant,
 }
 
 impl Controller<'_> {
@@ -54,9 +61,25 @@ impl Controller<'_> {
         let survey = self.fleet.agents.survey_machines(&plan.machines, Some(&self.name)).await;
         survey.check_revisions(&plan.machines, &plan)?;
         self.check_leases(&plan, &survey)?;
+        if !plan.machines.is_empty() && !plan.has_majority(|index| survey.0[index].is_ok()) {
+            // This controller may be the one that is cut off.
+            self.outage_starts.clear();
+            bail!(
+                "only {} of {} machines are reachable, so nothing is changed; start the others, or run \
+                 `vireo fleet remove-machine` for those that are lost",
+                survey.list_reports().count(),
+                plan.machines.len()
+            );
+        }
         self.record_outages(&plan, &survey);
         if self.configure_machines(&plan, &settings, &survey).await? {
             return Ok(true);
+        }
+        let is_current = |index: usize| {
+            survey.0[index].as_ref().is_ok_and(|report| report.revision == plan.get_revision())
+        };
+        if !plan.has_majority(is_current) {
+            return Ok(false);
         }
         let observation =
             survey.to_observation(|index| self.outage_starts[&plan.machines[index].id].elapsed());
@@ -72,13 +95,29 @@ impl Controller<'_> {
             })?;
             return Ok(true);
         }
-        let steps = layout.decide_steps();
+        let mut steps = layout.decide_steps();
+        steps.retain(|step| self.admit_step(&layout, step));
         let results =
             join_all(steps.iter().map(|step| self.execute_step(&plan, &survey, step))).await;
         let executed = steps.iter().zip(&results).filter(|(_, result)| matches!(result, Ok(true)));
         let executed_count = executed.inspect(|(step, _)| report_step(&plan, step)).count();
         results.into_iter().try_for_each(|result| result.map(drop))?;
         Ok(executed_count > 0)
+    }
+
+    /// Spaces the transfers of leadership, because each makes all devices of a cell log in again.
+    fn admit_step(&mut self, layout: &Layout, step: &Step) -> bool {
+        let (Action::TransferLeadership { .. }, now) = (&step.action, Instant::now()) else {
+            return true;
+        };
+        let is_due = now >= self.next_transfer_time;
+        if is_due {
+            let node = layout.get_node(step.machine_index, step.cell_index);
+            let connection_count = node.map_or(0, |node| node.connection_count);
+            let delay_s = connection_count as f64 / RECONNECTIONS_PER_SECOND;
+            self.next_transfer_time = now + Duration::from_secs_f64(delay_s);
+        }
+        is_due
     }
 
     /// Waits for the leases of a controller that has ended. Of two that run, the one with fewer leases ends.
@@ -126,10 +165,10 @@ impl Controller<'_> {
     ) -> Result<bool> {
         let outdated =
             survey.list_reports().filter(|(_, report)| report.revision != plan.get_revision());
-        let calls = outdated.map(|(index, _)| {
-            let request =
-                Request::Configure { plan: plan.clone(), settings: Box::new(settings.clone()) };
-            self.fleet.agents.send_request::<()>(&plan.machines[index], request, STEP_TIMEOUT)
+        let calls = outdated.filter_map(|(index, report)| {
+            let (ticket, settings) = (report.ticket.clone()?, Box::new(settings.clone()));
+            let request = Request::Configure { ticket, plan: plan.clone(), settings };
+            Some(self.fleet.agents.send_request::<()>(&plan.machines[index], request, STEP_TIMEOUT))
         });
         let (successes, failures): (Vec<_>, Vec<_>) =
             join_all(calls).await.into_iter().partition(Result::is_ok);
@@ -161,6 +200,8 @@ impl Controller<'_> {
     }
 }
 
+/// Well below what a machine admits, so that the devices have also reopened their leader watches.
+const RECONNECTIONS_PER_SECOND: f64 = 1200.0;
 const IDLE_ROUND_DELAY: Duration = Duration::from_secs(1);
 const BUSY_ROUND_DELAY: Duration = Duration::from_millis(200);
 /// Above the time for which an agent waits for a node to exit.

@@ -83,20 +83,27 @@ fn check_machines(snapshot: &Snapshot) -> Vec<Finding> {
         ),
     ];
     for (machine, result) in machines.iter().zip(&snapshot.survey.0) {
-        let finding = match result.as_ref().map(|report| &report.entry_error) {
+        let finding = match result.as_ref().map(|report| (&report.entry_error, &report.node_error))
+        {
             Err(error) => Finding::new(
                 "agent",
                 Severity::Error,
                 error,
                 "Start its agent, or run `vireo fleet remove-machine` if it is lost.",
             ),
-            Ok(Some(error)) => Finding::new(
+            Ok((Some(error), _)) => Finding::new(
                 "entry",
                 Severity::Error,
                 error,
                 "Let the agent bind the port, or set entry_port in fleet.toml.",
             ),
-            Ok(None) => continue,
+            Ok((None, Some(error))) => Finding::new(
+                "capacity",
+                Severity::Warning,
+                error,
+                "The machine gets no new node for 6 hours. Remove the cause, and restart its agent.",
+            ),
+            Ok((None, None)) => continue,
         };
         findings.push(Finding { machine: Some(machine.get_address()), ..finding });
     }

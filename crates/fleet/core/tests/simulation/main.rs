@@ -105,12 +105,10 @@ impl Simulation {
         self.plan.machines.iter().map(|machine| parse_host(&machine.host)).collect()
     }
 
-    fn report_nodes(&self, host: usize) -> Vec<NodeReport> {
-        self.world.hosts[host]
-            .nodes
-            .keys()
-            .filter_map(|&cell| self.world.report_node(host, cell))
-            .collect()
+    fn observe_host(&self, host: usize) -> MachineState {
+        let Host { nodes, has_deleted_stalled_node, .. } = &self.world.hosts[host];
+        let nodes = nodes.keys().filter_map(|&cell| self.world.report_node(host, cell)).collect();
+        MachineState::Reachable { nodes, accepts_nodes: !has_deleted_stalled_node }
     }
 
     /// `loss_probability` is that of each report.
@@ -134,7 +132,7 @@ impl Simulation {
                 };
                 tickets.push(Some(ticket));
             }
-            observation.push(MachineState::Reachable(self.report_nodes(host)));
+            observation.push(self.observe_host(host));
         }
         let layout = Layout::new(&self.plan, &observation, REPLACEMENT_DELAY);
         let plan = layout.update_plan();
@@ -174,6 +172,10 @@ impl Simulation {
     fn advance_time(&mut self) {
         self.now += SECOND;
         self.world.advance_nodes(&mut self.random);
+        // The refusal of nodes expires, which on a machine without space takes longer than any run.
+        for host in &mut self.world.hosts {
+            host.has_deleted_stalled_node &= host.lacks_space;
+        }
     }
 
     fn run_faulty_tick(&mut self) {
@@ -225,7 +227,7 @@ impl Simulation {
     fn observe_world(&self) -> Observation {
         let observe_host = |host: usize| match self.world.hosts[host].is_down {
             true => MachineState::Unreachable(REPLACEMENT_DELAY),
-            false => MachineState::Reachable(self.report_nodes(host)),
+            false => self.observe_host(host),
         };
         self.list_hosts().into_iter().map(observe_host).collect()
     }
@@ -326,6 +328,75 @@ fn binary_that_does_not_start_stops_the_upgrade_at_the_first_machine() {
     simulation.world.hosts.iter_mut().for_each(|host| host.binary_version = 2);
     assert!(simulation.run_until_settled());
     simulation.check_settled_fleet();
+}
+
+#[test]
+fn machine_without_space_blocks_neither_a_repair_nor_an_upgrade() {
+    for seed in 0..30 {
+        let mut simulation = Simulation::new(seed, None);
+        assert!(simulation.run_until_settled());
+        (0..2).for_each(|_| simulation.add_machine());
+        let hosts = simulation.list_hosts();
+        let full_host = hosts[hosts.len() - 2];
+        simulation.world.hosts[full_host].lacks_space = true;
+        if seed % 2 == 0 {
+            simulation.fail_machine(hosts[0]);
+        } else {
+            // A reinstalled machine gets the addresses of voters.
+            simulation.world.hosts[hosts[0]] = Host { lacks_space: true, ..Host::default() };
+        }
+        simulation.world.hosts.iter_mut().for_each(|host| host.binary_version += 1);
+        assert!(simulation.run_until_settled(), "seed {seed}: {:#?}", simulation.world);
+        for host in simulation.world.hosts.iter().skip(1).filter(|host| !host.is_down) {
+            assert!(host.nodes.values().all(|node| node.binary_version == 1 && !host.lacks_space));
+        }
+    }
+}
+
+#[test]
+fn each_machine_of_a_large_fleet_shares_few_cells_with_another() {
+    let mut simulation = Simulation::new(1, None);
+    simulation.domain_count = 0;
+    simulation.plan.machines.iter_mut().for_each(|machine| machine.domain = None);
+    (simulation.plan.machines.len()..24).for_each(|_| simulation.add_machine());
+    (simulation.plan.cells.len()..72).for_each(|_| simulation.add_cell());
+    assert!(simulation.run_until_settled());
+    simulation.check_settled_fleet();
+    let hosts = &simulation.world.hosts;
+    for (index, host) in hosts.iter().enumerate() {
+        for other in &hosts[..index] {
+            let shared_count =
+                host.nodes.keys().filter(|cell| other.nodes.contains_key(cell)).count();
+            assert!(shared_count <= 3, "host {index} shares {shared_count} cells with another");
+        }
+    }
+}
+
+#[test]
+fn only_one_side_of_a_partition_changes_the_fleet() {
+    let mut acting_count = 0;
+    for seed in 0..30 {
+        let mut simulation = Simulation::new(seed, None);
+        (0..3).for_each(|_| simulation.add_machine());
+        assert!(simulation.run_until_settled());
+        let observation = simulation.observe_world();
+        let sides = Vec::from_iter(observation.iter().map(|_| simulation.random.random_bool(0.5)));
+        let has_steps = |side: bool| {
+            let observe =
+                |(state, machine_side): (&MachineState, &bool)| match *machine_side == side {
+                    true => state.clone(),
+                    false => MachineState::Unreachable(REPLACEMENT_DELAY),
+                };
+            let observation = Vec::from_iter(observation.iter().zip(&sides).map(observe));
+            !Layout::new(&simulation.plan, &observation, REPLACEMENT_DELAY)
+                .decide_steps()
+                .is_empty()
+        };
+        let results = [false, true].map(has_steps);
+        assert_ne!(results, [true; 2], "seed {seed}");
+        acting_count += usize::from(results.contains(&true));
+    }
+    assert!(acting_count > 0);
 }
 
 #[test]

@@ -9,6 +9,9 @@ use vireo_fleet_core::*;
 #[derive(Debug, Default)]
 pub struct Host {
     pub is_down: bool,
+    /// No empty node catches up here.
+    pub lacks_space: bool,
+    pub has_deleted_stalled_node: bool,
     pub lease: ControllerLease,
     pub binary_version: u32,
     pub nodes: BTreeMap<usize, Node>,
@@ -21,8 +24,15 @@ pub struct Node {
     /// Whether its disk belongs to the member with its address.
     has_data: bool,
     is_founder: bool,
+    step_count: u32,
     peers: Vec<String>,
     pub binary_version: u32,
+}
+
+impl Node {
+    fn is_stalled(&self) -> bool {
+        !self.has_data && self.step_count > 20
+    }
 }
 
 #[derive(Debug, Default)]
@@ -61,6 +71,7 @@ impl World {
             is_started: true,
             has_data: true,
             is_founder: false,
+            step_count: 0,
             peers: Vec::new(),
             binary_version: 0,
         };
@@ -120,6 +131,10 @@ impl World {
     }
 
     fn advance_node(&mut self, host: usize, cell: usize) {
+        if let Some(node) = self.hosts[host].nodes.get_mut(&cell) {
+            node.step_count += 1;
+        }
+        let lacks_space = self.hosts[host].lacks_space;
         let Some(node) = self.get_node(host, cell) else { return };
         if self.broken_version == Some(node.binary_version) {
             // Each attempt to start it uses the current binary.
@@ -149,7 +164,7 @@ impl World {
             }
         } else if is_voter && has_data && (has_quorum || is_complete) {
             self.mark_started(host, cell);
-        } else if has_quorum && !group.learners.insert(host) {
+        } else if has_quorum && !group.learners.insert(host) && !lacks_space {
             group.learners.remove(&host);
             group.voters.insert(host);
             self.mark_started(host, cell);
@@ -192,6 +207,7 @@ impl World {
             is_running: self.broken_version != Some(node.binary_version),
             is_ready: group.is_some(),
             is_joining: !node.is_started,
+            is_stalled: node.is_stalled(),
             is_outdated: node.binary_version != self.hosts[host].binary_version,
             group: group.map(describe_group),
             peers: node.peers.clone(),
@@ -200,17 +216,25 @@ impl World {
     }
 
     pub fn apply_action(&mut self, host: usize, cell: usize, action: Action) {
-        let Host { nodes, binary_version, .. } = &mut self.hosts[host];
+        let Host { nodes, binary_version, has_deleted_stalled_node, .. } = &mut self.hosts[host];
         match action {
             Action::CreateNode { peers, is_founder } => {
                 let binary_version = *binary_version;
                 nodes.insert(
                     cell,
-                    Node { is_started: false, has_data: false, is_founder, peers, binary_version },
+                    Node {
+                        is_started: false,
+                        has_data: false,
+                        is_founder,
+                        step_count: 0,
+                        peers,
+                        binary_version,
+                    },
                 );
             }
             Action::DeleteNode => {
-                nodes.remove(&cell);
+                *has_deleted_stalled_node |=
+                    nodes.remove(&cell).is_some_and(|node| node.is_stalled());
                 assert!(
                     !self.groups[&cell].voters.contains(&host),
                     "a voter of cell {cell} was deleted"

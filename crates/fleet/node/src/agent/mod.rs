@@ -5,9 +5,11 @@
 mod entry;
 mod node;
 mod process;
+mod progress;
 mod server;
 
 use std::collections::BTreeMap;
+use std::io::Write;
 use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -69,6 +71,7 @@ pub async fn run_agent(
         // A ticket of an earlier process cannot be valid, because the lease holds the last one.
         start_time: Instant::now(),
         entry: Arc::default(),
+        last_stall: Mutex::default(),
         options,
     });
     report_start(agent.id)?;
@@ -87,6 +90,8 @@ struct Agent {
     lease: Mutex<ControllerLease>,
     start_time: Instant,
     entry: Arc<Entry>,
+    /// When it last deleted a stalled node, and why that had stalled.
+    last_stall: Mutex<Option<(Instant, String)>>,
 }
 
 /// What the controller has last told this machine.
@@ -156,7 +161,10 @@ impl Agent {
             let ticket = controller.and_then(|name| lease.issue_ticket(name, now).ok());
             (ticket, lease.get_holder(now).map(str::to_owned))
         };
+        let stall = self.last_stall.lock().clone();
+        let stall = stall.filter(|(time, _)| time.elapsed() < NODE_RETRY_DELAY);
         MachineReport {
+            node_error: stall.map(|(_, cause)| cause),
             version: env!("CARGO_PKG_VERSION").into(),
             revision: self.get_assignment().ok().and_then(|assignment| assignment.revision.clone()),
             controller: holder,
@@ -166,11 +174,25 @@ impl Agent {
         }
     }
 
-    fn configure_machine(&self, plan: &Plan, settings: MachineSettings) -> Result<()> {
+    /// An agent that cannot write can neither create nor delete a node, so its machine counts as unreachable.
+    fn check_disk(&self) -> Result<()> {
+        let directory = &self.options.data_directory;
+        let result = tempfile::tempfile_in(directory.join(NODES_DIRECTORY_NAME))
+            .and_then(|mut file| file.write_all(&[0; 4096]));
+        result.with_context(|| format!("the agent cannot write to {}", directory.display()))
+    }
+
+    fn configure_machine(
+        &self,
+        ticket: &Ticket,
+        plan: &Plan,
+        settings: MachineSettings,
+    ) -> Result<()> {
+        self.lease.lock().check_ticket(ticket, self.start_time.elapsed())?;
         let mut current = self.assignment.write();
         let revision = current.as_ref().and_then(|assignment| assignment.revision.as_ref());
         ensure!(
-            revision.is_none_or(|revision| plan.includes_revision(revision)),
+            revision.is_none_or(|revision| !plan.precedes_revision(revision)),
             "the machine has a newer plan"
         );
         let machine = plan
@@ -229,6 +251,11 @@ impl Agent {
                 node.keep_running(&assignment, launcher);
             }
             (Action::DeleteNode, Some(node)) => {
+                if let Some(report) = report.filter(|report| report.is_stalled) {
+                    let cause = report.error.unwrap_or_default();
+                    let cause = format!("a node of cell {cell_index} could not catch up: {cause}");
+                    *self.last_stall.lock() = Some((Instant::now(), cause));
+                }
                 node.stop_process().await?;
                 let files = node.detach_files()?;
                 self.nodes.lock().remove(&cell_index);
@@ -266,4 +293,6 @@ impl Agent {
 
 const NODES_DIRECTORY_NAME: &str = "nodes";
 const ASSIGNMENT_FILE_NAME: &str = "assignment.json";
+/// How long a machine gets no node after one has stalled there, unless its agent is restarted.
+const NODE_RETRY_DELAY: Duration = Duration::from_hours(6);
 const SUPERVISION_INTERVAL: Duration = Duration::from_secs(1);

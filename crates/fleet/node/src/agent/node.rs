@@ -20,6 +20,7 @@ use vireo_replication::{Bootstrap, Role, Status, request_bootstrap};
 
 use super::Assignment;
 use super::process::{Launcher, Process};
+use super::progress::CopyProgress;
 use crate::files::{read_json_file, write_json_file};
 use crate::node_config::*;
 
@@ -38,6 +39,9 @@ struct State {
     start_error: Option<String>,
     /// Whether this process has been a member of its group.
     has_joined: bool,
+    /// Present until the node has first joined. A later failure may come from an upgrade, which it must stop.
+    progress: Option<CopyProgress>,
+    congestion_time: Option<Instant>,
     /// Whether an action is stopping the process.
     is_stopping: bool,
 }
@@ -81,6 +85,7 @@ impl Node {
         if is_founder {
             request_bootstrap(&data_directory, Bootstrap::NewGroup)?;
         }
+        fs::File::create(files.path().join(NEW_NODE_FILE_NAME))?;
         write_key_file(&files.path().join(KEY_FILE_NAME), key)?;
         write_json_file(&files.path().join(PEERS_FILE_NAME), &peers)?;
         let directory = nodes_directory.join(format!("{DIRECTORY_PREFIX}{cell_index}"));
@@ -92,8 +97,15 @@ impl Node {
     fn open(directory: PathBuf, cell_index: usize) -> Result<Self> {
         let mut process = Process::open(&directory);
         let start_time = process.is_running().then(Instant::now);
-        let state =
-            State { process, start_time, start_error: None, has_joined: false, is_stopping: false };
+        let state = State {
+            process,
+            start_time,
+            start_error: None,
+            has_joined: false,
+            congestion_time: None,
+            progress: directory.join(NEW_NODE_FILE_NAME).exists().then(CopyProgress::default),
+            is_stopping: false,
+        };
         let first_peers = read_json_file(&directory.join(PEERS_FILE_NAME))?;
         Ok(Self { cell_index, directory, first_peers, state: Mutex::new(state) })
     }
@@ -207,10 +219,23 @@ impl Node {
         };
         if let Some((node, replication)) = statuses {
             state.has_joined |= replication.is_ready;
+            state.congestion_time =
+                node.is_link_congested.then(Instant::now).or(state.congestion_time);
+            report.was_congested =
+                state.congestion_time.is_some_and(|time| time.elapsed() < CONGESTION_MEMORY);
             add_statuses(&mut report, node, replication);
         }
         report.is_joining = !state.has_joined
             && (!is_running || state.start_time.is_none_or(|time| time.elapsed() < JOIN_TIMEOUT));
+        if state.has_joined && state.progress.take().is_some() {
+            // If the file remains, the next agent tries again.
+            _ = fs::remove_file(self.directory.join(NEW_NODE_FILE_NAME));
+        }
+        if let Some(progress) = &mut state.progress {
+            let data_directory = self.directory.join(DATA_DIRECTORY_NAME);
+            report.is_stalled = progress.measure_stall(&data_directory, Instant::now())
+                > assignment.settings.config.replacement_delay.max(MIN_STALL_TIMEOUT);
+        }
         if report.group.is_none() {
             report.error =
                 state.start_error.clone().or_else(|| state.process.read_last_log_line().ok());
@@ -268,9 +293,13 @@ fn add_statuses(report: &mut NodeReport, node: NodeStatus, replication: Status) 
 const DIRECTORY_PREFIX: &str = "cell-";
 const TEMPORARY_PREFIX: &str = "temporary-";
 const PEERS_FILE_NAME: &str = "first-peers.json";
+const NEW_NODE_FILE_NAME: &str = "new";
 const MIN_START_INTERVAL: Duration = Duration::from_secs(2);
 /// A node that its leader does not even list as a learner after this long has been removed.
 const JOIN_TIMEOUT: Duration = Duration::from_secs(60);
+/// Above the time to start a large store, and to apply the log after a copy.
+const MIN_STALL_TIMEOUT: Duration = Duration::from_secs(120);
+const CONGESTION_MEMORY: Duration = Duration::from_mins(5);
 const STATUS_TIMEOUT: Duration = Duration::from_secs(3);
 const EXIT_TIMEOUT: Duration = Duration::from_secs(15);
 const EXIT_POLL_INTERVAL: Duration = Duration::from_millis(25);

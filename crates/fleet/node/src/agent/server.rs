@@ -50,10 +50,11 @@ impl Agent {
     async fn handle_request(&self, request: Request) -> Result<Value> {
         Ok(match request {
             Request::Report { controller } => {
+                self.check_disk()?;
                 to_value(self.create_report(controller.as_deref()).await)?
             }
-            Request::Configure { plan, settings } => {
-                to_value(self.configure_machine(&plan, *settings)?)?
+            Request::Configure { ticket, plan, settings } => {
+                to_value(self.configure_machine(&ticket, &plan, *settings)?)?
             }
             Request::Execute { ticket, revision, cell_index, action, key_seed } => {
                 self.execute_action(&ticket, revision, cell_index, action, key_seed).await?.into()
