@@ -310,7 +310,7 @@ async fn log_in(
     let mut verified_caller = None;
     let result = async {
         service.rate_limits.check_address(address)?;
-        let caller = service.authenticator.verify_login(&login, Some(nonce))?;
+        let caller = service.authenticator.verify_login(&login, Some(nonce)).await?;
         verified_caller = Some(caller);
         // Registered first, so that a revocation or a move after the check closes the session.
         let registration = service.backend.sessions().register(caller, session)?;

@@ -9,8 +9,10 @@ use serde::{Deserialize, Serialize};
 use vireo_protocol::limits::MAX_CLOCK_SKEW;
 use vireo_protocol::{
     AccountId, ApiError, DeviceId, Digest, ErrorCode, FederationId, Login, Nonce, RelayId,
-    SecretKey, Signed, Timestamp, Verify, decode, encode,
+    SecretKey, Signed, Timestamp, decode, encode,
 };
+
+use crate::api::login_checks::LoginChecks;
 
 /// An authenticated device and the account that it claims. The account's partition checks that
 /// claim on every request, so a revocation takes effect at once.
@@ -23,7 +25,7 @@ pub(crate) struct Caller {
 /// Verifies logins, and issues the challenges and bearer tokens of the HTTP API.
 pub(crate) struct Authenticator {
     relay: RelayId,
-    federation: FederationId,
+    signature_checks: LoginChecks,
     /// Derived from the relay key, so that a token is valid on every node and after a restart.
     token_key: hmac::Key,
     /// The unused challenges and when they were issued.
@@ -35,14 +37,14 @@ impl Authenticator {
         let secret = Digest::compute(&[b"vireo/bearer-token/1", &relay_key.to_seed()]);
         Self {
             relay: relay_key.to_id(),
-            federation,
+            signature_checks: LoginChecks::new(federation),
             token_key: hmac::Key::new(hmac::HMAC_SHA256, &secret.0),
             challenges: Cache::new(MAX_CHALLENGE_COUNT),
         }
     }
 
     /// Checks that `login` answers `expected_nonce` at this relay.
-    pub(crate) fn verify_login(
+    pub(crate) async fn verify_login(
         &self,
         login: &Signed<Login>,
         expected_nonce: Option<Nonce>,
@@ -55,7 +57,7 @@ impl Authenticator {
             let detail = "the login's nonce is not a current challenge; get a new challenge";
             return Err(ApiError::new(ErrorCode::Unauthorized, detail));
         }
-        login.verify(self.federation)?;
+        self.signature_checks.verify_signature(*login, Instant::now()).await?;
         Ok(Caller { account: login.account, device: login.device })
     }
 

@@ -16,6 +16,7 @@ mod http;
 mod invites;
 mod listener;
 mod login;
+mod login_checks;
 mod lookups;
 mod metrics;
 mod rate_limit;

@@ -135,7 +135,7 @@ async fn log_in(
 ) -> Result<Json<LoginResult>, Problem> {
     let authenticator = &service.authenticator;
     let caller =
-        authenticator.verify_login(&login, authenticator.consume_challenge(login.nonce))?;
+        authenticator.verify_login(&login, authenticator.consume_challenge(login.nonce)).await?;
     if let Err(refusal) = service.call_partition(caller, call::get_account()).await {
         // A former home admits the devices for which it keeps an archived timeline.
         let after = Cursor { incarnation: 0, position: 0 };
