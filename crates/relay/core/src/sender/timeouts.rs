@@ -19,7 +19,7 @@ use crate::{Rule, TrafficClass};
 pub(super) struct ReplyHistory {
     /// When the newest of the answered requests was sent.
     answered_request_sent_at: Duration,
-    /// The longest recent wait for a reply, which no shorter one replaces before `peak_expires_at`.
+    /// The longest recent wait for a reply, which counts until `peak_expires_at`.
     peak_delay: Duration,
     peak_expires_at: Duration,
     /// [`REPLY_TIMEOUT`] after the last reply or the last probing repetition.
@@ -32,14 +32,16 @@ impl ReplyHistory {
         let delay = uptime.saturating_sub(sent_at);
         if delay >= self.peak_delay || uptime >= self.peak_expires_at {
             self.peak_delay = delay;
-            self.peak_expires_at = uptime + REPLY_TIMEOUT + self.get_reordering_time();
+            self.peak_expires_at = uptime + REPLY_TIMEOUT + (2 * delay).min(MAX_REORDERING_TIME);
         }
     }
 
     /// Returns by how much a reply may follow that of a later request, because the peer's partitions
     /// and accounts have separate queues.
-    fn get_reordering_time(&self) -> Duration {
-        (2 * self.peak_delay).min(MAX_REORDERING_TIME)
+    fn get_reordering_time(&self, uptime: Duration) -> Duration {
+        let peak_delay =
+            if uptime < self.peak_expires_at { self.peak_delay } else { Duration::ZERO };
+        (2 * peak_delay).min(MAX_REORDERING_TIME)
     }
 }
 
@@ -107,7 +109,8 @@ impl Scheduler {
         mut flows: Vec<(Duration, OutboxId)>,
     ) {
         let (uptime, history) = (transaction.runtime.uptime, *self.get_reply_history(peer, class));
-        let extension = transaction.host.get_transit_time(peer) + history.get_reordering_time();
+        let extension =
+            transaction.host.get_transit_time(peer) + history.get_reordering_time(uptime);
         let is_lost = |timeout_at: Duration| {
             timeout_at < history.answered_request_sent_at + REPLY_TIMEOUT
                 || timeout_at + extension + MAX_SILENCE <= uptime
