@@ -72,6 +72,18 @@ impl Leader {
 
     /// Returns the peer's demand for credit, if it is connected.
     fn check_link(self: &Arc<Self>, peer: &Arc<Peer>) -> Option<u64> {
+        // Most of a small relay's links are idle, and need no descriptor.
+        let (demand, is_waiting) = peer.update_link(self, |link, now| {
+            let is_waiting = link.poll_timeout().is_some_and(|time| time < now + MAX_WAIT_TIME);
+            (link.take_demand(), is_waiting || link.get_state() != LinkState::Up)
+        });
+        if is_waiting {
+            self.run_link_timeouts(peer);
+        }
+        demand
+    }
+
+    fn run_link_timeouts(self: &Arc<Self>, peer: &Arc<Peer>) {
         if self.relay.descriptors.is_decommissioned(peer.id) {
             peer.cancel_presentation();
         }
@@ -89,9 +101,10 @@ impl Leader {
                     peer.update_link(&leader, Link::handle_timeout);
                 });
             }
-            link.take_demand()
         })
     }
 }
 
+/// Exceeds the deadline of any link that waits for an answer, whether or not its peer is replicated.
+const MAX_WAIT_TIME: Duration = Duration::from_mins(1);
 const CHECK_INTERVAL: Duration = Duration::from_millis(250);
