@@ -7,6 +7,10 @@
 **Cause.** The workload cuts two relays off from the directory for 22 s, with a delivery window of 15 s. In the run whose log was read, the relay had changed its mirror just before,
 and needed the directory for another change during the cut. It saved nothing until the cut ended. On an idle machine its mirror answers in time.
 
-The workload and its checker are unchanged.
+**Reproduction.** Cut one relay off from the directory for 22 s, and after 4 s give its mirror a full disk, a failed fsync or a power loss for 2 s. In each case it saved nothing for 18 s.
+The mirror seals the segment, and reopens it only if most relays lack the directory too: a relay that alone lacks it may have been taken over. So the workload fails whenever a switch
+has put a cut-off relay on a mirror that one of its other faults hits within 7 s of the cut. Six runs at a load average of 140 passed.
 
-Status: not reached
+The workload and its checker are unchanged. `relay_that_alone_lacks_the_directory_saves_after_a_restart_of_its_mirror` is the expected failure.
+
+Status: tried and not fixed

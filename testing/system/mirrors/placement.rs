@@ -187,6 +187,22 @@ async fn relay_serves_reads_while_every_write_of_its_only_mirror_fails() {
 }
 
 #[tokio::test]
+#[should_panic(expected = "the relay saves nothing")]
+async fn relay_that_alone_lacks_the_directory_saves_after_a_restart_of_its_mirror() {
+    let federation = TestFederation::start_with(2, |spec| {
+        spec.cluster.directory_config_overrides = toml! { mirror_host.max_relay_count = 0 };
+        spec.cluster.relays[1].config_overrides = toml! { mirror.enabled = false };
+    })
+    .await;
+    let mut messages = MessageLog::create(&federation).await;
+    let _outage = federation.inject_relay_fault(Fault::LookupOutage, 0).await;
+    messages.save_messages(1, 20).await;
+    federation.restart_relay(Fault::ProcessKill, 1).await;
+    let result = timeout(Duration::from_secs(8), messages.save_messages(1, 20)).await;
+    assert!(result.is_ok(), "the relay saves nothing");
+}
+
+#[tokio::test]
 async fn relay_at_the_quota_of_every_mirror_serves_reads_and_saves_again_after_deletions() {
     let federation = TestFederation::start_with(1, |spec| {
         spec.cluster.directory_config_overrides = toml! { mirror_host.max_disk_mib = 24 };
