@@ -27,7 +27,7 @@ the time. The machine also had a load average of 60 on 32 cores, so a woken thre
 
 ## Ticks in step with the groups
 
-At full size the 350 smallest relays used 69% of the CPU time. One such relay (7 cores, 4,600 devices, 114 messages/s each way) woke its loop 580 times a second and made about 20 system calls for each exchange.
+At full size the 350 smallest relays used 69% of the CPU time. One such relay (7 cores, 4,600 devices, 114 messages/s each way) woke its loop 580 times a second.
 The loop had 70% of the time, and half of that was user code, six times what the same messages cost in a warm batch. The profile was flat.
 
 Under concurrent load a commit waits for the next group anyway. So the loop now sleeps until that is due, reads all sockets, and starts the group at the end of its tick.
@@ -47,7 +47,7 @@ Ten four-core relays that mirror each other, each with 114 messages/s each way a
 | In step | 0.099 | 191; 215; 229 | 41; 18; 10 | 19.5 / 55 |
 
 That is 13%, where the guess was 30%. The p99 probably belongs to messages that need a lookup or a tag key, whose answer now waits for a tick too.
-What remains follows the 60 groups a second: the log, both ends of the mirror's link and the release wake about ten times for each. Fewer groups would exceed the 25 ms of the median.
+The relay still makes about 20 system calls for each exchange, half of them socket reads and writes of the loop. What remains follows the 60 groups a second: the log, both ends of the mirror's link and the release wake about ten times for each. Fewer groups would exceed the 25 ms of the median.
 
 ## Packets of a relay with many peers
 
@@ -60,5 +60,5 @@ The same relay with 39 peers, on loopback, in TCP segments a second:
 | Its mirror, and a copy that it holds | 88 | 87 | 16 | 1 |
 
 That is 8.7 for each message in or out. The target of 6 is below what this protocol can reach when messages do not share a link's writes. A delivery, its verdict and the verdict's ACK are 3. A submit, its answer, its outcome
-and their ACKs are 5, and a push with its acknowledgement 4 for each online device, which averages 3.7. The mirror adds 0.8 and pings 1.4. A delivery's ACK already travels with its verdict in three of four cases, so
+and their ACKs are 5, and a push with its acknowledgement 4 for each online device, which averaged 2.7 after sharing. The mirror adds 0.8 and pings 1.4. A delivery's ACK already travels with its verdict in three of four cases, so
 `TCP_QUICKACK` would save under 0.2, and was not built. The rest needs outcomes only on request, or pings that are rarer than the 60 s of common proxies allow.
