@@ -8,6 +8,8 @@ use parking_lot::Mutex;
 use tokio::sync::oneshot;
 use vireo_protocol::{FederationId, InvalidSignature, Login, Signed, verify_batch};
 
+type CheckResult = Result<(), InvalidSignature>;
+
 pub(crate) struct LoginChecks {
     federation: FederationId,
     state: Mutex<State>,
@@ -16,7 +18,7 @@ pub(crate) struct LoginChecks {
 #[derive(Default)]
 struct State {
     /// The next poll of any of their callers takes them all.
-    waiting: Vec<(Signed<Login>, oneshot::Sender<Result<(), InvalidSignature>>)>,
+    waiting: Vec<(Signed<Login>, oneshot::Sender<CheckResult>)>,
     last_login_at: Option<Instant>,
 }
 
@@ -26,11 +28,7 @@ impl LoginChecks {
     }
 
     /// A login that closely follows another first yields to the other ready connections.
-    pub(crate) async fn verify_signature(
-        &self,
-        login: Signed<Login>,
-        now: Instant,
-    ) -> Result<(), InvalidSignature> {
+    pub(crate) async fn verify_signature(&self, login: Signed<Login>, now: Instant) -> CheckResult {
         let (sender, result) = oneshot::channel();
         let mut must_yield = {
             let mut state = self.state.lock();
