@@ -41,7 +41,7 @@ pub(in crate::session) async fn open_stream(
         && let Ok(Some(leader_url)) =
             timeout(stall_timeout, SendWrapper::new(fetch_leader_url(url))).await
     {
-        return open_node(&leader_url, on_follower, stall_timeout).await;
+        return open_node(&leader_url, OnFollower::Wait, stall_timeout).await;
     }
     result
 }
