@@ -192,7 +192,7 @@ fn truncate_file(content: &mut Vec<u8>) {
 
 /// Changes the first block, and gives it a valid checksum.
 #[allow(clippy::ptr_arg, reason = "it has the signature of truncate_file")]
-fn forge_block(content: &mut Vec<u8>) {
+pub(super) fn forge_block(content: &mut Vec<u8>) {
     let (header, blocks) = content.split_at_mut(12);
     let block = &mut blocks[..u32::from_le_bytes(*header.first_chunk().unwrap()) as usize];
     *block.last_mut().unwrap() ^= 1;

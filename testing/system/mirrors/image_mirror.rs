@@ -6,6 +6,7 @@ use toml::toml;
 use vireo_faults::Fault;
 use vireo_mirror_source::{MirrorHealth, SourceState, SourceStatus};
 
+use super::damage::forge_block;
 use super::{MessageLog, list_block_files, wait_for_status};
 use crate::support::TestFederation;
 
@@ -56,15 +57,15 @@ async fn start_and_restore_need_no_image_mirror() {
 }
 
 #[tokio::test]
-async fn damaged_image_is_reported_and_sent_again() {
-    let (federation, mut messages) = create_large_store(3).await;
+async fn image_with_a_forged_directory_page_is_reported_and_sent_again() {
+    let (federation, mut messages) = create_large_store(4).await;
     let (_, image_index, _) = find_mirrors(&federation).await;
     // The next process reads the directories again.
     let fault = federation.inject_relay_fault(Fault::ProcessKill, 0).await;
     for path in list_block_files(federation.get_node(image_index)) {
         let mut content = fs::read(&path).unwrap();
         if content.len() > 1 << 20 {
-            content[1000] ^= 1;
+            forge_block(&mut content);
             fs::write(path, content).unwrap();
         }
     }

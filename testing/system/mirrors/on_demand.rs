@@ -7,7 +7,7 @@ use vireo_mirror_source::{SourceState, SourceStatus};
 
 use super::image_mirror::{create_large_store, find_mirrors};
 use super::{MessageLog, find_mirror, wait_for_status};
-use crate::support::{TestFederation, stop_node};
+use crate::support::{TestFederation, stop_node, wait_until};
 
 #[tokio::test]
 async fn relay_serves_during_its_restore_and_loses_nothing_to_further_faults() {
@@ -49,6 +49,43 @@ async fn relay_serves_during_its_restore_and_loses_nothing_to_further_faults() {
     federation.remove_fault(erasure).await.unwrap();
     small.assert_complete().await;
     large.assert_complete().await;
+}
+
+#[tokio::test]
+async fn partly_restored_relay_keeps_its_commits_through_a_crash_and_the_loss_of_their_mirror() {
+    let (federation, mut messages, mirror_index, image_index) = start_slow_restore().await;
+    let (node, image_mirror) = (federation.get_node(0), federation.get_node(image_index));
+    node.kill().await.unwrap();
+    federation.restart_relay(Fault::DiskErase, mirror_index).await;
+    set_bandwidth(image_mirror, 1000).await;
+    node.start().unwrap();
+    messages.assert_complete().await;
+    find_mirrors(&federation).await;
+    messages.assert_survives_erasure(&federation).await;
+}
+
+#[tokio::test]
+async fn restore_changes_to_the_other_copy_once_the_image_mirror_has_lost_its_disk() {
+    let (federation, mut messages, _, image_index) = start_slow_restore().await;
+    let node = federation.get_node(0);
+    federation.restart_relay(Fault::DiskErase, image_index).await;
+    wait_until(async || node.pid().is_none()).await;
+    assert!(node.read_log_tail().contains("the next start restores from another mirror"));
+    node.start().unwrap();
+    messages.assert_complete().await;
+}
+
+/// Returns once relay 0 has saved messages during a restore that takes over a minute. Also returns the
+/// indexes of its mirror and of its image mirror.
+async fn start_slow_restore() -> (TestFederation, MessageLog, usize, usize) {
+    let (federation, mut messages) = create_large_store(3).await;
+    let (mirror_index, image_index, _) = find_mirrors(&federation).await;
+    set_bandwidth(federation.get_node(image_index), 4).await;
+    find_mirrors(&federation).await;
+    federation.restart_relay(Fault::DiskErase, 0).await;
+    messages.save_messages(3, 500).await;
+    wait_for_status(federation.get_node(0), is_partly_restored).await;
+    (federation, messages, mirror_index, image_index)
 }
 
 #[tokio::test]

@@ -42,6 +42,23 @@ pub fn has_intact_copy(register: &MirrorRegister, mut copies: Vec<SegmentCopy>) 
     segment.is_some_and(|segment| Coverage::compute_for_mirror(&copies, segment).is_complete)
 }
 
+/// Like [`has_intact_copy`], if `copies` may omit mirrors, and must also have every confirmed commit of the
+/// last segment. Their `mirror_index` refers to `mirrors`.
+pub fn has_all_commits(
+    register: &MirrorRegister,
+    mirrors: &[MirrorAddress],
+    copies: &[SegmentCopy],
+) -> bool {
+    let Some(last) = register.segments.last() else { return false };
+    let has_last_log = |copy: &&SegmentCopy| {
+        let is_listed = last.mirrors.iter().any(|item| item.address == mirrors[copy.mirror_index]);
+        is_listed && copy.segment == last.id && !copy.is_damaged
+    };
+    (last.mirrors.is_empty()
+        || copies.iter().filter(has_last_log).count() + last.quorum > last.mirrors.len())
+        && has_intact_copy(register, copies.to_vec())
+}
+
 /// Like [`has_intact_copy`], if `copies` omits the mirrors for which `is_silent` holds.
 ///
 /// Those are assumed to have the log of each segment in which they form a quorum, unless an answering mirror

@@ -24,8 +24,8 @@ pub use cipher::{ChainKey, Cipher, IntegrityError, Record, RecordDecoder};
 pub use coverage::{Coverage, LogRange, Part, PartLabel, SegmentCopy, Trim};
 pub use export_seal::ExportSeal;
 pub use former_copy::{
-    FormerCopy, has_intact_copy, holds_copy, list_abandoned_parts, list_replaced_damage,
-    may_have_intact_copy, select_redundant_image,
+    FormerCopy, has_all_commits, has_intact_copy, holds_copy, list_abandoned_parts,
+    list_replaced_damage, may_have_intact_copy, select_redundant_image,
 };
 pub use image_schedule::{
     compute_image_lag, compute_image_mirror_capacity, compute_image_mirror_lag,

@@ -10,8 +10,8 @@ use tokio::runtime::Runtime;
 use tokio_util::sync::CancellationToken;
 use vireo_mirror_rules::{Coverage, IntegrityError};
 use vireo_protocol::decode;
-use vireo_protocol::mirror::{MirrorAddress, MirrorRegister, PAGE_BYTES};
-use vireo_storage::{Image, PageRange, PartialFiles, StoreError};
+use vireo_protocol::mirror::{MirrorAddress, MirrorRefusal, MirrorRegister, PAGE_BYTES};
+use vireo_storage::{Image, ImageFile, PageRange, PartialFiles, StoreError};
 
 use crate::client::{Connection, MirrorError};
 use crate::download::DownloadError;
@@ -26,14 +26,13 @@ pub(crate) struct ImagePacks {
     packs: Vec<(usize, PackLocation)>,
 }
 
-/// An image, and where its files are.
+/// Where the files of an image are.
 pub(crate) struct ImageDownload {
     source: Arc<MirrorSource>,
     register: MirrorRegister,
     mirrors: Vec<MirrorAddress>,
-    pub image: Image,
-    /// For each file of `image`.
-    locations: Vec<FileLocation>,
+    /// For each file; `None` if it needs no page.
+    locations: Vec<Option<FileLocation>>,
 }
 
 #[derive(Clone, Copy)]
@@ -74,7 +73,27 @@ impl ImageDownload {
         register: &MirrorRegister,
         connections: &mut [(MirrorAddress, Connection)],
         ImagePacks { description: (description_index, description), packs }: &ImagePacks,
-    ) -> Result<Self, DownloadError> {
+    ) -> Result<(Image, Self), DownloadError> {
+        let (mirror, connection) = &mut connections[*description_index];
+        let mirror = mirror.clone();
+        let convert_error = DownloadError::from_read(&mirror, description.segment);
+        let image =
+            read_description(source, connection, *description).await.map_err(convert_error)?;
+        let download =
+            Self::from_packs(source, register, connections, packs, image.files.iter().map(Some))
+                .await?;
+        Ok((image, download.ok_or_else(|| convert_error(IntegrityError::Missing(0).into()))?))
+    }
+
+    /// Reads the directories of `packs`, each with the index of its connection. Returns `None` unless they
+    /// have all of `files`.
+    pub async fn from_packs(
+        source: &Arc<MirrorSource>,
+        register: &MirrorRegister,
+        connections: &mut [(MirrorAddress, Connection)],
+        packs: &[(usize, PackLocation)],
+        files: impl Iterator<Item = Option<&ImageFile>>,
+    ) -> Result<Option<Self>, DownloadError> {
         let mut locations = HashMap::new();
         for (mirror_index, (mirror, connection)) in connections.iter_mut().enumerate() {
             let packs = Vec::from_iter(
@@ -90,17 +109,14 @@ impl ImageDownload {
                 }));
             }
         }
-        let (mirror, connection) = &mut connections[*description_index];
-        let read_image = async {
-            let image = read_description(source, connection, *description).await?;
-            let locations =
-                image.files.iter().map(|file| locations.get(&describe_file(file)).copied());
-            Ok((locations.collect::<Option<_>>().ok_or(IntegrityError::Missing(0))?, image))
+        let locate_file = |file: Option<&ImageFile>| match file {
+            Some(file) => locations.get(&describe_file(file)).copied().map(Some),
+            None => Some(None),
         };
-        let (locations, image) =
-            read_image.await.map_err(DownloadError::from_read(mirror, description.segment))?;
         let mirrors = connections.iter().map(|(mirror, _)| mirror.clone()).collect();
-        Ok(Self { source: source.clone(), register: register.clone(), mirrors, image, locations })
+        let (source, register) = (source.clone(), register.clone());
+        let locations = files.map(locate_file).collect::<Option<_>>();
+        Ok(locations.map(|locations| Self { source, register, mirrors, locations }))
     }
 
     /// Writes the missing pages of `ranges` to `files`, and passes their sizes to `report_bytes`. It
@@ -133,8 +149,8 @@ impl ImageDownload {
         .map(|()| !stop.is_cancelled())
     }
 
-    /// Starts the threads that complete `files` while the relay serves. They retry for ever: a read of
-    /// a missing page has no other correct result.
+    /// Starts the threads that complete `files` while the relay serves. A read of a missing page has no
+    /// other correct result, so they retry until only a restart of the process can use another copy.
     pub fn start_threads(self: Arc<Self>, files: Arc<PartialFiles>) -> Result<(), StoreError> {
         let database = self.source.options.database.clone();
         for _ in 0..DEMAND_THREAD_COUNT {
@@ -173,7 +189,7 @@ impl ImageDownload {
             let batch = Vec::from_iter(
                 requests.iter().flat_map(|range| files.list_missing_pages(range.clone())),
             );
-            if !batch.is_empty() && !fetcher.try_batch(&batch, &mut failure_count, || ()) {
+            if !batch.is_empty() && !fetcher.try_batch(&batch, &mut failure_count, || ())? {
                 files.return_requests(requests);
                 std::thread::sleep(RETRY_BACKOFF.compute_delay(failure_count));
             }
@@ -183,16 +199,21 @@ impl ImageDownload {
 
     fn copy_pages(&self, files: &PartialFiles, queue: &PageQueue) -> Result<(), StoreError> {
         let (mut fetcher, mut failure_count) = (Fetcher::new(self, files)?, 0);
+        let mut saved_at = Instant::now();
         let mut pacer = self.source.options.database.create_pacer();
         while let Some(batch) = queue.take_batch(files) {
             if !fetcher
-                .try_batch(&batch, &mut failure_count, || pacer.pause_if_due(|| BACKGROUND_LAG))
+                .try_batch(&batch, &mut failure_count, || pacer.pause_if_due(|| BACKGROUND_LAG))?
             {
                 queue.0.lock().extend(batch);
                 std::thread::sleep(RETRY_BACKOFF.compute_delay(failure_count));
             } else if let Some(range) = batch.last() {
                 // Bounds the dirty pages behind which a commit may have to wait.
                 files.sync_file(range.file_index)?;
+                if saved_at.elapsed() >= SAVE_INTERVAL {
+                    files.save_progress()?;
+                    saved_at = Instant::now();
+                }
             }
         }
         Ok(())
@@ -225,18 +246,32 @@ impl<'a> Fetcher<'a> {
         Ok(Self { download, files, connections: BTreeMap::new(), runtime, is_urgent: false })
     }
 
-    /// Returns whether `batch` is written, and reports why it is not.
+    /// Returns whether `batch` is written, and reports why it is not. Fails if it is lost, and another mirror
+    /// has a complete copy.
     fn try_batch(
         &mut self,
         batch: &[PageRange],
         failure_count: &mut u32,
         pause: impl FnMut(),
-    ) -> bool {
-        let result = self.fetch_batch(batch, &CancellationToken::new(), pause);
-        let error = result.and_then(Result::err).map(|error| error.to_string());
+    ) -> Result<bool, StoreError> {
+        let error = self.fetch_batch(batch, &CancellationToken::new(), pause).and_then(Result::err);
         *failure_count = if error.is_some() { *failure_count + 1 } else { 0 };
-        self.download.source.set_restore_error(error);
-        *failure_count == 0
+        let source = &self.download.source;
+        source.set_restore_error(error.as_ref().map(ToString::to_string));
+        if let Some(DownloadError::Read { mirror, segment, error }) = error
+            && (error.is_damage() || error == MirrorRefusal::NotFound.into())
+            && let Some(files) = source.options.database.get_partial_files()
+            && std::ptr::eq(&*files, self.files)
+            && self.runtime.block_on(source.has_other_copy(&[(*mirror).clone()].into()))
+        {
+            // The next start must not select the same pages.
+            self.runtime.block_on(source.report_damage(&mirror, segment, error));
+            let error = StoreError::InvalidSnapshot(format!(
+                "{mirror} has lost pages that the restore needs; the next start restores from another mirror"
+            ));
+            return Err(error);
+        }
+        Ok(*failure_count == 0)
     }
 
     /// Returns `None` if `stop` is cancelled. It calls `pause` after each write. Blocks.
@@ -248,13 +283,15 @@ impl<'a> Fetcher<'a> {
     ) -> Option<Result<(), DownloadError>> {
         let Self { download, files, connections, runtime, is_urgent } = self;
         let ImageDownload { source, register, mirrors, locations, .. } = download;
+        let locate_file =
+            |index: usize| locations[index].expect("a file with a missing page has a location");
         let fetch = async {
             for (mirror_index, mirror) in mirrors.iter().enumerate() {
                 let is_on_mirror =
-                    |range: &&PageRange| locations[range.file_index].mirror_index == mirror_index;
+                    |range: &&PageRange| locate_file(range.file_index).mirror_index == mirror_index;
                 let batch = Vec::from_iter(batch.iter().filter(is_on_mirror));
                 let ranges = Vec::from_iter(batch.iter().map(|PageRange { file_index, pages }| {
-                    let FileLocation { pack, first_page, .. } = locations[*file_index];
+                    let FileLocation { pack, first_page, .. } = locate_file(*file_index);
                     (pack, first_page + pages.start..first_page + pages.end)
                 }));
                 let Some((first_pack, _)) = ranges.first() else { continue };
@@ -322,3 +359,5 @@ const MAX_REQUEST_COUNT: usize = 64;
 /// 64 MiB, which describes 500,000 files.
 const MAX_DESCRIPTION_PAGE_COUNT: u64 = 8192;
 const COMPLETION_POLL_INTERVAL: Duration = Duration::from_secs(1);
+/// After a restart, the files that were completed in about this time are read again.
+const SAVE_INTERVAL: Duration = Duration::from_secs(5);

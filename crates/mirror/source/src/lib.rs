@@ -17,6 +17,7 @@ mod image_download;
 mod image_mirror;
 mod image_mirror_choice;
 mod image_upload;
+mod interrupted_restore;
 mod link;
 mod local;
 mod lost_copy;

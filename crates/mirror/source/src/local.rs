@@ -142,6 +142,11 @@ impl LocalStore {
         self.replace_log(|database| database.install_batches(head.tail.index, batches))
     }
 
+    /// Atomically replaces the store with an empty one. Blocks.
+    pub fn clear_state(&mut self) -> Result<(), StoreError> {
+        self.replace_state(LocalLog::default(), std::iter::empty())
+    }
+
     /// Like [`Self::replace_state`], if `batches` follow `image`. See [`Database::install_image`].
     pub fn install_image(
         &mut self,

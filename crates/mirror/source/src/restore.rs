@@ -10,7 +10,7 @@ use tokio::time::Instant;
 use tokio_util::sync::CancellationToken;
 use vireo_mirror_rules::{Adoption, Coverage, LocalLog, Record};
 use vireo_protocol::mirror::{LogPosition, MirrorAddress, MirrorRegister};
-use vireo_storage::{FORMAT_VERSION, ImageOrigin, PartialFiles, StoreError, SweepThreshold};
+use vireo_storage::{FORMAT_VERSION, Image, ImageOrigin, PartialFiles, StoreError, SweepThreshold};
 
 use crate::client::MirrorError;
 use crate::download::{
@@ -287,19 +287,17 @@ async fn open_image(
     source: &Arc<MirrorSource>,
     register: &MirrorRegister,
     download: &mut Download<'_>,
-) -> Result<Option<Arc<ImageDownload>>, DownloadError> {
+) -> Result<Option<(Image, ImageDownload)>, DownloadError> {
     let Some(packs) = &download.plan.image else { return Ok(None) };
     download.plan.reads.retain(|read| read.pack.is_none());
-    Ok(Some(Arc::new(
-        ImageDownload::open(source, register, &mut download.connections, packs).await?,
-    )))
+    Ok(Some(ImageDownload::open(source, register, &mut download.connections, packs).await?))
 }
 
 /// Replaces the store with `download` and the later `records`, and then cancels `stop`. Blocks.
 fn install_image(
     store: &mut LocalStore,
     head: LocalLog,
-    download: Arc<ImageDownload>,
+    (image, download): (Image, ImageDownload),
     records: impl Iterator<Item = Result<Record, StoreError>>,
     is_redundant: bool,
     stop: CancellationToken,
@@ -323,10 +321,13 @@ fn install_image(
         Err(create_download_error())
     };
     let batches = records.map(|record| Ok(record?.payload().clone()));
-    let result = store.install_image(head, &download.image, origin, write_pages, batches);
+    let result = store.install_image(head, &image, origin, write_pages, batches);
     read_error.map_or(Ok(()), Err)?;
     result?;
-    Ok(store.database.get_partial_files().map_or(Ok(()), |files| download.start_threads(files))?)
+    Ok(store
+        .database
+        .get_partial_files()
+        .map_or(Ok(()), |files| Arc::new(download).start_threads(files))?)
 }
 
 fn create_download_error() -> StoreError {
@@ -339,7 +340,7 @@ fn clear_store(
     mut records: impl Iterator<Item = Result<Record, StoreError>>,
 ) -> Result<(), StoreError> {
     records.try_for_each(|record| record.map(drop))?;
-    store.replace_state(LocalLog::default(), std::iter::empty())
+    store.clear_state()
 }
 
 /// An incomplete download ends with an error.

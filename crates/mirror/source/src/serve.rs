@@ -296,6 +296,7 @@ impl Supervisor<'_> {
         }
         let mut progress = source.progress.lock();
         (progress.status.state, progress.status.wait_reason, progress.links) = (state, None, links);
+        progress.register = Some(self.register.clone());
         if let Some(mirror) = image_mirror {
             tracing::info!("images go to {}", mirror.address);
             self.tasks.spawn(source.clone().maintain_image_mirror(mirror, self.register.clone()));

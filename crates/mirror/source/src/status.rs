@@ -2,9 +2,10 @@
 
 use std::sync::Arc;
 
+use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use vireo_metrics::{Registry, register_counter_fn, register_gauge_fn};
-use vireo_protocol::mirror::{MirrorAddress, MirrorKind};
+use vireo_protocol::mirror::{MirrorAddress, MirrorKind, MirrorRegister};
 
 use crate::MirrorSource;
 use crate::client::MirrorError;
@@ -151,6 +152,8 @@ pub(crate) struct Progress {
     /// Without `mirrors`, and with `Copying` for as long as `links` decide the state.
     pub status: SourceStatus,
     pub links: Vec<Arc<Link>>,
+    /// The register of the current segment.
+    pub register: Option<Arc<Mutex<MirrorRegister>>>,
     pub image_mirror: Option<Arc<ImageMirror>>,
     /// Whether this process has tried to register its fallback exporters.
     pub has_asked_exporters: bool,
@@ -314,6 +317,11 @@ impl MirrorSource {
         for (name, help, get_value) in counters {
             register_counter_fn(registry, name, help, sample(get_value));
         }
+    }
+
+    pub(crate) fn get_register(&self) -> Option<MirrorRegister> {
+        let register = self.progress.lock().register.clone();
+        register.map(|register| register.lock().clone())
     }
 
     pub(crate) fn list_links(&self) -> Vec<Arc<Link>> {

@@ -16,7 +16,9 @@ pub(crate) fn check_federation(
     configured: FederationId,
 ) -> anyhow::Result<()> {
     // A start restores a damaged store. That of an earlier release has only the evidence.
-    let stored = FEDERATION.read(&mut database.reader()).unwrap_or_default();
+    // A read of a partly restored store could wait for a page, which nothing fetches yet.
+    let is_readable = database.get_partial_files().is_none();
+    let stored = is_readable.then(|| FEDERATION.read(&mut database.reader()).ok()?).flatten();
     let stored = stored.or_else(|| {
         read_evidence_federation(data_directory).filter(|_| database.applied_index() > 0)
     });

@@ -73,7 +73,8 @@ pub(crate) async fn open_replica(
 }
 
 impl Mirroring {
-    pub fn start(
+    /// Rows can be read once it has returned.
+    pub async fn start(
         config: &RelayConfig,
         key: &SecretKey,
         replica: &Replica,
@@ -97,6 +98,9 @@ impl Mirroring {
                 blocklist: blocklist.clone(),
             })
         });
+        if let Some(source) = &source {
+            source.continue_restore().await?;
+        }
         let host = MirrorHost::start(HostOptions {
             data_directory: config.data_directory.clone(),
             key: key.clone(),

@@ -56,8 +56,7 @@ pub async fn run(
     result
 }
 
-/// Bounds a shutdown during a restore. A read of a missing page can neither fail nor be cancelled, and
-/// the next start discards the store in any case.
+/// Bounds a shutdown during a restore. A read of a missing page can neither fail nor be cancelled.
 fn exit_after_timeout(exit_code: i32) {
     std::thread::spawn(move || {
         std::thread::sleep(RESTORE_SHUTDOWN_TIMEOUT);

@@ -102,6 +102,9 @@ impl Relay {
         // Only a power of two gives each partition the same number of slots.
         let partition_count = core_count.next_power_of_two().min(SLOT_COUNT);
         let settings = Arc::new(Settings::new(&config));
+        let blocklist = settings.blocklist.clone();
+        let mirroring =
+            Mirroring::start(&config, &key, &replica, &directory, &descriptors, blocklist).await?;
         let relay = Self {
             core_count,
             partition_count,
@@ -110,14 +113,7 @@ impl Relay {
             tag_issuer: TagIssuer::new(federation.id, &key),
             id: key.to_id(),
             federation: federation.id,
-            mirroring: Mirroring::start(
-                &config,
-                &key,
-                &replica,
-                &directory,
-                &descriptors,
-                settings.blocklist.clone(),
-            )?,
+            mirroring,
             settings,
             descriptors,
             lease: Lease::new(

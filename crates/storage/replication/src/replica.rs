@@ -100,7 +100,8 @@ impl Replica {
     ) -> Result<(Self, ExternalLog), ReplicationError> {
         let (directory, store_config) = (options.data_directory.clone(), options.store.clone());
         check_single_node(&directory)?;
-        let database = run_blocking(move || Database::open(&directory, &store_config)).await?;
+        let database =
+            run_blocking(move || Database::open_restorable(&directory, &store_config)).await?;
         let (signals, stop, stopped) =
             <(Arc<Signals>, CancellationToken, CancellationToken)>::default();
         let log = ExternalLog {

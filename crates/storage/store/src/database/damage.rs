@@ -47,7 +47,7 @@ impl Database {
             match path.is_dir()
                 && matches!(check_completion(&path), Err(StoreError::Damaged { .. }))
             {
-                // An interrupted restore has nothing that its mirror lacks, and the next needs its space.
+                // No tool can read a damaged store that also lacks pages, and the next restore needs its space.
                 true => remove_tree(&path)?,
                 false => move_tree(&path, &destination.join(name))?,
             }

@@ -142,9 +142,15 @@ impl Database {
                 }
                 batch
             });
-            engine.load_batches(index, budget, batches)?;
+            std::thread::scope(|scope| {
+                let sync = scope.spawn(|| files.sync_files());
+                engine.load_batches(index, budget, batches)?;
+                sync.join().unwrap_or_else(|_| Err(StoreError::Panicked("restore".to_owned())))
+            })?;
             if files.get_missing_bytes() == 0 {
-                files.finish()?;
+                files.finish()?
+            } else {
+                files.save_progress()?
             }
             Ok(engine)
         })

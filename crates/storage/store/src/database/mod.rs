@@ -30,7 +30,7 @@ pub use snapshot::{CheckpointBatches, Snapshot};
 use vireo_state::Keyspace;
 
 use crate::batch::expand_batch;
-use crate::engine::Engine;
+use crate::engine::{Engine, PartialFiles};
 use crate::files::create_directory;
 use crate::log::get_encoded_length;
 use crate::{DirectoryLock, StoreConfig, StoreError};
@@ -91,21 +91,43 @@ struct Workers {
 impl Database {
     /// Opens or creates the database in `directory`, and locks the directory.
     pub fn open(directory: &Path, config: &StoreConfig) -> Result<Self, StoreError> {
+        Self::open_directory(directory, config, false)
+    }
+
+    /// Like [`Self::open`], but an interrupted restore is no damage. The caller then writes the pages of
+    /// [`Self::get_partial_files`], for which reads wait.
+    pub fn open_restorable(directory: &Path, config: &StoreConfig) -> Result<Self, StoreError> {
+        Self::open_directory(directory, config, true)
+    }
+
+    fn open_directory(
+        directory: &Path,
+        config: &StoreConfig,
+        may_be_partial: bool,
+    ) -> Result<Self, StoreError> {
         create_directory(directory)?;
         let directory_lock = DirectoryLock::acquire(directory)?;
         let stored_manifest = Manifest::read_from(directory)?;
         let is_new = stored_manifest.is_none();
         let (format_version, manifest) = stored_manifest.unwrap_or_default();
         let engine_path = manifest.get_engine_path(directory);
+        let mut partial_files = None;
         if !is_new {
-            Engine::verify_table_lists(&engine_path)?;
+            if may_be_partial {
+                partial_files = PartialFiles::reopen(&engine_path)?.map(Arc::new);
+            }
+            match partial_files {
+                Some(_) => Engine::verify_partial_table_lists(&engine_path)?,
+                None => Engine::verify_table_lists(&engine_path)?,
+            }
             manifest.remove_other_generations(directory)?;
         } else if damage::has_later_generation(directory)? {
             return Err(StoreError::from_damage(directory, MISSING_MANIFEST));
         }
         incoming_image::remove_incoming_images(directory)?;
         let budget = config.compute_budget();
-        let engine = Engine::open(&engine_path, budget)?;
+        let engine = Engine::open_partial(&engine_path, budget, partial_files)?;
+        engine.partial_files.iter().try_for_each(|files| files.forget_removed_files())?;
         let has_rows = |keyspace| engine.get_tree(keyspace).get_disk_bytes() > 0;
         if is_new && Keyspace::ALL.into_iter().any(has_rows) {
             return Err(StoreError::from_damage(directory, MISSING_MANIFEST));

@@ -82,6 +82,11 @@ impl Engine {
     /// Checks that each tree in `directory` exists and is safe to open.
     pub fn verify_table_lists(directory: &Path) -> Result<(), StoreError> {
         check_completion(directory)?;
+        Self::verify_partial_table_lists(directory)
+    }
+
+    /// Like [`Self::verify_table_lists`], if files may lack pages.
+    pub fn verify_partial_table_lists(directory: &Path) -> Result<(), StoreError> {
         Keyspace::ALL.into_iter().try_for_each(|keyspace| {
             let path = get_tree_path(directory, keyspace);
             integrity::read_table_list(&path)?;

@@ -10,7 +10,7 @@ use rand::{Rng, SeedableRng};
 use tempfile::TempDir;
 use vireo_state::{Keyspace, ReadError, ScanLimit, State};
 use vireo_storage::{
-    CommitLog, Database, Image, ImageOrigin, NonBlockingWriter, PAGE_BYTES, PageRange,
+    CommitLog, Database, Image, ImageFile, ImageOrigin, NonBlockingWriter, PAGE_BYTES, PageRange,
     PartialFiles, Store, StoreError, Urgency, append_put,
 };
 
@@ -98,7 +98,7 @@ fn non_blocking_read_of_a_missing_page_requests_a_load() {
 }
 
 #[test]
-fn unfinished_restore_is_refused_and_removed_by_the_next_start() {
+fn unfinished_restore_is_damage_to_a_caller_that_cannot_continue_it() {
     let (copy, ..) = create_copy(3);
     let (directory, store) = copy.install_required_pages(0);
     let files = store.database().get_partial_files().unwrap();
@@ -108,6 +108,34 @@ fn unfinished_restore_is_refused_and_removed_by_the_next_start() {
     assert!(matches!(error, StoreError::Damaged { .. }), "{error}");
     Database::move_damaged_files(directory.path()).unwrap();
     assert!(read_files(directory.path()).keys().all(|path| !path.ends_with("tables-1")));
+}
+
+#[test]
+fn unfinished_restore_continues_with_its_commits_and_without_its_complete_files() {
+    let (copy, mut rows, mut random) = create_copy(8);
+    let (directory, store) = copy.install_required_pages(0);
+    write_random_rows(&store, &mut rows, &mut random, 2);
+    let files = store.database().get_partial_files().unwrap();
+    let mut ranges = files.list_all_pages();
+    let later_ranges = ranges.split_off(ranges.len() / 2);
+    copy.write_pages(&files, ranges).unwrap();
+    files.save_progress().unwrap();
+    let missing_bytes = files.get_missing_bytes();
+    drop(store);
+
+    let database = Database::open_restorable(directory.path(), &CONFIG).unwrap();
+    let _log = CommitLog::open(&database).unwrap();
+    let files = database.get_partial_files().unwrap();
+    assert!((1..=missing_bytes).contains(&files.get_missing_bytes()), "{missing_bytes}");
+    for (file_index, file) in files.iterate_files().enumerate() {
+        let Some(id) = file.map(ImageFile::compute_content_id) else { continue };
+        let has_id =
+            |range: &&PageRange| copy.image.files[range.file_index].compute_content_id() == id;
+        let range = later_ranges.iter().find(has_id).unwrap();
+        files.write_pages(file_index, 0, &copy.contents[range.file_index]).unwrap();
+    }
+    files.finish().unwrap();
+    assert!(read_all_rows(&database).unwrap() == rows);
 }
 
 #[test]

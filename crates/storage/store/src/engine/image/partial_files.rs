@@ -1,7 +1,7 @@
 //! The files of an image while they are being restored: sparse files, and which pages they have.
 //!
 //! A read of a missing page requests it and waits. The presence of pages is not stored. Instead, a
-//! marker file keeps the next process from opening the engine until every page is durable.
+//! marker file lists the files that may lack pages, and the next process takes all of those for missing.
 
 use std::cell::Cell;
 use std::cmp::Reverse;
@@ -26,7 +26,8 @@ use crate::engine::get_tree_path;
 use crate::engine::integrity::FILE_DIRECTORY_NAMES;
 use crate::engine::levels::LAST_LEVEL;
 use crate::{
-    StoreError, create_directory, get_available_bytes, remove_durably, write_checked_file,
+    StoreError, create_directory, get_available_bytes, read_checked_file, remove_durably,
+    write_checked_file,
 };
 
 /// Consecutive pages of one file.
@@ -59,6 +60,8 @@ pub struct PartialFiles {
     total_page_count: u64,
     missing_page_count: AtomicU64,
     is_finished: AtomicBool,
+    /// The indexes of the files that the marker lists. The lock orders the marker's changes.
+    unsaved_indexes: Mutex<Vec<usize>>,
     /// Each waiting thread has one entry at most.
     requests: Mutex<VecDeque<PageRange>>,
     request_added: Condvar,
@@ -73,6 +76,9 @@ pub(super) struct PartialFile {
     /// Cached by the first read, until the file is complete.
     pub top_level_index: Mutex<Option<IndexBlock>>,
 }
+
+/// The files that may lack pages, or `None` while the engine could not be opened after a crash.
+type Marker = Option<Vec<ImageFile>>;
 
 /// The files of one keyspace.
 #[derive(Clone)]
@@ -121,7 +127,7 @@ impl PartialFiles {
         if total_page_count > get_available_bytes(directory)? / PAGE_BYTES as u64 {
             return Err(StoreError::from_io("restore", directory)(Errno::NOSPC.into()));
         }
-        write_checked_file(&directory.join(MARKER_FILE_NAME), &())?;
+        write_checked_file(&directory.join(MARKER_FILE_NAME), &Marker::None)?;
         let mut list_paths = Vec::new();
         for (keyspace, list) in Keyspace::ALL.into_iter().zip(lists) {
             let tree_path = get_tree_path(directory, keyspace);
@@ -137,30 +143,66 @@ impl PartialFiles {
                 list_paths.push(path);
             }
         }
-        let create_file = |description: &ImageFile| {
-            let (path, page_count) = (description.get_path(directory), description.count_pages());
+        for description in files {
+            let path = description.get_path(directory);
             File::create_new(&path)
                 .and_then(|file| file.set_len(description.byte_count))
                 .map_err(StoreError::from_io("create", &path))?;
-            Ok(PartialFile {
-                description: description.clone(),
-                present_pages: (0..page_count.div_ceil(64)).map(|_| AtomicU64::new(0)).collect(),
-                missing_page_count: page_count.into(),
-                top_level_index: Mutex::default(),
-            })
+        }
+        Ok(Self::new(directory, files, list_paths))
+    }
+
+    /// Returns the files of an interrupted restore into the engine `directory`, if there is one that
+    /// can continue. The caller opens the engine, and then calls [`Self::forget_removed_files`].
+    pub(crate) fn reopen(directory: &Path) -> Result<Option<Self>, StoreError> {
+        let marker = read_checked_file::<Marker>(&directory.join(MARKER_FILE_NAME))?;
+        let Some(descriptions) = marker.flatten() else { return Ok(None) };
+        let files = Self::new(directory, &descriptions, Vec::new());
+        for PageRange { file_index, pages } in files.list_required_pages(RequiredPages::Metadata) {
+            files.mark_present(file_index, pages);
+        }
+        Ok(Some(files))
+    }
+
+    /// Stops awaiting the files that the engine has removed, because it may reuse their ids.
+    pub(crate) fn forget_removed_files(&self) -> Result<(), StoreError> {
+        for (file_index, PartialFile { description, .. }) in self.files.iter().enumerate() {
+            let path = description.get_path(&self.directory);
+            if !path.try_exists().map_err(StoreError::from_read(&path))? {
+                self.mark_present(file_index, 0..description.count_pages());
+            }
+        }
+        self.save_progress()
+    }
+
+    fn new(directory: &Path, files: &[ImageFile], list_paths: Vec<PathBuf>) -> Self {
+        let create_file = |description: &ImageFile| PartialFile {
+            description: description.clone(),
+            present_pages: (0..description.count_pages().div_ceil(64))
+                .map(|_| AtomicU64::new(0))
+                .collect(),
+            missing_page_count: description.count_pages().into(),
+            top_level_index: Mutex::default(),
         };
-        Ok(Self {
+        let total_page_count = files.iter().map(ImageFile::count_pages).sum();
+        Self {
             directory: directory.to_owned(),
-            files: files.iter().map(create_file).collect::<Result<_, StoreError>>()?,
+            files: files.iter().map(create_file).collect(),
             file_indexes: files.iter().map(get_file_key).zip(0..).collect(),
             list_paths,
             total_page_count,
             missing_page_count: total_page_count.into(),
             is_finished: false.into(),
+            unsaved_indexes: Vec::from_iter(0..files.len()).into(),
             requests: Mutex::default(),
             request_added: Condvar::new(),
             pages_written: Condvar::new(),
-        })
+        }
+    }
+
+    /// Iterates over the files in the order of their indexes, with `None` for each complete one.
+    pub fn iterate_files(&self) -> impl Iterator<Item = Option<&ImageFile>> {
+        self.files.iter().map(|file| (!file.is_complete()).then_some(&file.description))
     }
 
     /// Returns the size of all pages.
@@ -262,7 +304,12 @@ impl PartialFiles {
             output.and_then(|output| output.write_all_at(&content[..length], offset)),
         )
         .map_err(StoreError::from_io("write", &path))?;
-        let pages = first_page..first_page + (content.len() / PAGE_BYTES) as u64;
+        self.mark_present(file_index, first_page..first_page + (content.len() / PAGE_BYTES) as u64);
+        Ok(())
+    }
+
+    fn mark_present(&self, file_index: usize, pages: Range<u64>) {
+        let file = &self.files[file_index];
         let new_count = pages.filter(|&page| file.mark_present(page)).count() as u64;
         if file.missing_page_count.fetch_sub(new_count, Ordering::AcqRel) == new_count {
             *file.top_level_index.lock() = None;
@@ -271,7 +318,6 @@ impl PartialFiles {
         // A reader that has not seen the pages is waiting once this lock is free.
         drop(self.requests.lock());
         self.pages_written.notify_all();
-        Ok(())
     }
 
     /// Makes the written pages of one file durable. After an error, no later call proves that.
@@ -279,17 +325,42 @@ impl PartialFiles {
         sync_path(&self.files[file_index].description.get_path(&self.directory))
     }
 
-    /// Makes the files durable, and lets later processes open them. Blocks, first until no page is missing.
+    /// Makes the table lists, the files' names and their written pages durable. Blocks.
+    pub(crate) fn sync_files(&self) -> Result<(), StoreError> {
+        (0..self.files.len()).try_for_each(|index| self.sync_file(index))?;
+        self.list_paths.iter().try_for_each(|path| sync_path(path))?;
+        Keyspace::ALL.into_iter().try_for_each(|keyspace| {
+            let tree_path = get_tree_path(&self.directory, keyspace);
+            FILE_DIRECTORY_NAMES.iter().try_for_each(|name| sync_path(&tree_path.join(name)))?;
+            sync_path(&tree_path)
+        })
+    }
+
+    /// Lets a later process continue the restore without the files that are complete. The pages with which
+    /// the engine opens must be durable. Blocks.
+    pub fn save_progress(&self) -> Result<(), StoreError> {
+        let mut indexes = self.unsaved_indexes.lock();
+        let (complete, partial): (Vec<_>, Vec<_>) =
+            indexes.iter().partition(|&&index| self.files[index].is_complete());
+        complete.into_iter().try_for_each(|index| self.sync_file(index))?;
+        // Another restore may have replaced the engine.
+        if !self.is_finished() && self.directory.exists() {
+            let descriptions = partial.iter().map(|&index| self.files[index].description.clone());
+            write_checked_file::<Marker>(
+                &self.directory.join(MARKER_FILE_NAME),
+                &Some(descriptions.collect()),
+            )?;
+        }
+        *indexes = partial;
+        Ok(())
+    }
+
+    /// Makes the files durable, and lets any process open them. Blocks, first until no page is missing.
     pub fn finish(&self) -> Result<(), StoreError> {
         // Another thread may have marked the last pages as present, and not yet counted them.
         self.wait_for_all_pages();
-        (0..self.files.len()).try_for_each(|index| self.sync_file(index))?;
-        self.list_paths.iter().try_for_each(|path| sync_path(path))?;
-        for tree_path in Keyspace::ALL.map(|keyspace| get_tree_path(&self.directory, keyspace)) {
-            FILE_DIRECTORY_NAMES.iter().try_for_each(|name| sync_path(&tree_path.join(name)))?;
-            sync_path(&tree_path)?;
-        }
-        // Another restore may have replaced the engine.
+        self.sync_files()?;
+        let _marker_guard = self.unsaved_indexes.lock();
         if self.directory.exists() {
             remove_durably(&self.directory.join(MARKER_FILE_NAME))?;
         }
@@ -342,6 +413,10 @@ impl PartialFiles {
 }
 
 impl PartialFile {
+    fn is_complete(&self) -> bool {
+        self.missing_page_count.load(Ordering::Acquire) == 0
+    }
+
     fn has_page(&self, page: u64) -> bool {
         self.present_pages[page as usize / 64].load(Ordering::Acquire) & (1 << (page % 64)) != 0
     }
@@ -357,7 +432,7 @@ impl PartialTree {
     /// Returns the index of a table or blob file, if it has a missing page.
     pub fn find_partial_file(&self, is_table: bool, id: u64) -> Option<usize> {
         let index = *self.files.file_indexes.get(&(self.keyspace, is_table, id))?;
-        (self.files.files[index].missing_page_count.load(Ordering::Acquire) > 0).then_some(index)
+        (!self.files.files[index].is_complete()).then_some(index)
     }
 }
 
