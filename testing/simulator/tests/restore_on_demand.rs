@@ -29,7 +29,7 @@ fn each_condition_is_necessary() {
         (ReadWaitsForPages, READS),
         (MergeSkipsPartialFiles, READS),
         (SyncBeforeFinish, READS),
-        (DiscardUnfinishedRestore, READS),
+        (MarkerListsPartialFiles, READS),
     ] {
         assert!(check_model(Some(condition)).discovery(expected).is_some(), "{condition:?}");
     }
@@ -52,8 +52,8 @@ enum Condition {
     MergeSkipsPartialFiles,
     /// The marker of a restore is removed only once the pages are durable.
     SyncBeforeFinish,
-    /// A start that finds the marker restores again.
-    DiscardUnfinishedRestore,
+    /// A start takes the pages of each file that the marker lists for missing.
+    MarkerListsPartialFiles,
 }
 
 /// The index of the commit that has written the row, or `None` if that has deleted it.
@@ -301,15 +301,15 @@ impl Design {
             Action::Crash | Action::LoseDisk => {
                 require(state.fault_count < MAX_FAULT_COUNT)?;
                 (state.fault_count, state.upload) = (state.fault_count + 1, None);
-                if action == Action::LoseDisk
-                    || (state.has_marker && self.has(Condition::DiscardUnfinishedRestore))
-                {
+                if action == Action::LoseDisk {
                     let (index, files) = self.read_copy(state)?;
                     state.files =
                         files.into_iter().map(|(file, _)| (file, Pages::Missing)).collect();
                     (state.checkpoint_index, state.has_marker) = (index, true);
                     // The replayed log becomes tables.
                     _ = state.write_checkpoint();
+                } else if state.has_marker && self.has(Condition::MarkerListsPartialFiles) {
+                    state.replace_pages(Pages::Unsynced, Pages::Missing);
                 } else {
                     state.replace_pages(Pages::Unsynced, Pages::Zeros);
                     state.replace_pages(Pages::Missing, Pages::Zeros);
