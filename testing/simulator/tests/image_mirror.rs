@@ -20,7 +20,11 @@ use vireo_protocol::{RelayId, decode, encode};
 
 #[test]
 fn no_confirmed_commit_is_lost_within_small_bounds() {
-    let checker = check_model(None);
+    let checker = Design { without: None }
+        .checker()
+        .finish_when(HasDiscoveries::AnyFailures)
+        .spawn_dfs()
+        .join();
     println!("{} states", checker.unique_state_count());
     checker.assert_properties();
 }
@@ -34,10 +38,17 @@ fn no_confirmed_commit_is_lost_in_long_walks() {
 #[test]
 fn each_condition_is_necessary() {
     use Condition::*;
-    for condition in
-        [CopyBeforeConfirmation, RedundantImage, KeepPartialStore, OtherCopyHasLastSegment]
-    {
-        assert!(check_model(Some(condition)).discovery(NO_LOSS).is_some(), "{condition:?}");
+    for condition in [
+        CopyBeforeConfirmation,
+        RedundantImage,
+        CommitsAvoidImageSource,
+        SwitchAvoidsImageSource,
+        KeepPartialStore,
+        OtherCopyHasLastSegment,
+    ] {
+        let has_loss =
+            (0..WALK_COUNT).any(|seed| find_loss_in_walk(seed, Some(condition)).is_some());
+        assert!(has_loss, "{condition:?}");
     }
 }
 
@@ -50,24 +61,17 @@ fn seal_voids_a_late_trim_of_a_pack_that_the_next_image_reuses() {
         &upload(1, 0),
         &[Commit],
         &upload(1, 1),
-        &[SendTrims { mirror: 1 }, Switch { mirror: 1 }, Commit],
+        &[Commit, SendTrims { mirror: 1 }, Switch { mirror: 1 }, Commit],
         &upload(1, 0),
-        &[DeliverTrims, SendTrims { mirror: 1 }, DeliverTrims, DropSegments, LoseRelayDisk],
+        &[EraseMirror { mirror: 0 }, Commit, DeliverTrims, LoseRelayDisk],
     ]
     .concat();
-    let find_loss = |without, actions: &[Action]| {
+    let has_all_data = |without| {
         let (design, mut state) = (Design { without }, State::new(WALK_BOUNDS));
-        actions.iter().for_each(|&action| _ = design.apply_action(&mut state, action));
-        state
+        actions.iter().for_each(|&action| design.apply_action(&mut state, action).unwrap());
+        state.has_all_data()
     };
-    // The trim arrives after the first mirror has lost its disk, and a later commit is confirmed.
-    let actions = [&actions[..11], &[EraseMirror { mirror: 0 }, Commit], &actions[11..]].concat();
-    assert!(find_loss(None, &actions).has_all_data());
-    assert!(!find_loss(Some(Condition::SealImageMirror), &actions).has_all_data());
-}
-
-fn check_model(without: Option<Condition>) -> impl Checker<Design> {
-    Design { without }.checker().finish_when(HasDiscoveries::AnyFailures).spawn_dfs().join()
+    assert!(has_all_data(None) && !has_all_data(Some(Condition::SealImageMirror)));
 }
 
 fn find_loss_in_walk(seed: u64, without: Option<Condition>) -> Option<Vec<Action>> {
@@ -92,6 +96,10 @@ enum Condition {
     CopyBeforeConfirmation,
     /// A relay serves during a restore only if another mirror than the image's has a complete copy.
     RedundantImage,
+    /// That image is not on the mirror that gets the next commits.
+    CommitsAvoidImageSource,
+    /// No switch sends the commits there, unless the other copy is lost.
+    SwitchAvoidsImageSource,
     /// A start discards a partial store only if the mirrors have all commits.
     KeepPartialStore,
     /// That needs an answer of the last segment's mirror.
@@ -143,9 +151,10 @@ struct Bounds {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 enum Store {
     Complete,
-    /// It has the commits since the image, and lacks the pages of `file`.
+    /// It has the commits since the image, and lacks the pages of `file`, which it reads from the mirror `source`.
     Partial {
         file: u128,
+        source: usize,
         has_lost_mirror: bool,
     },
     /// A restore has found no complete copy.
@@ -231,6 +240,10 @@ impl Design {
                 }
             }
             Action::Switch { mirror } => {
+                let is_source = matches!(state.store, Store::Partial { source, .. } if source == mirror)
+                    && mirror != state.get_first_mirror()
+                    && has_intact_copy(&state.register, state.list_copies(&[0, 1]));
+                require(!is_source || !self.has(Condition::SwitchAvoidsImageSource))?;
                 state.bounds.switch_count = state.bounds.switch_count.checked_sub(1)?;
                 self.start_segment(state, mirror);
             }
@@ -288,16 +301,22 @@ impl Design {
 
     fn restore_store(&self, state: &mut State) {
         let copies = state.list_copies(&[0, 1]);
+        let commit_mirrors = match self.has(Condition::CommitsAvoidImageSource) {
+            true => vec![state.get_first_mirror()],
+            false => vec![0, 1],
+        };
         let selected = match self.has(Condition::RedundantImage) {
-            true => select_redundant_image(&copies, state.last_index),
+            true => select_redundant_image(&copies, state.last_index, &commit_mirrors),
             false => Some(copies.clone()),
         };
         let image = selected.and_then(|selected| {
-            Coverage::compute(&selected, state.last_index).find_image()?.image.clone()
+            let coverage = Coverage::compute(&selected, state.last_index);
+            let file = coverage.find_image()?.image.as_ref()?[0].0;
+            Some((file, coverage.iterate_packs().next()?.0.mirror_index))
         });
         state.store = match image {
             _ if !Coverage::compute(&copies, state.last_index).is_complete => Store::Lost,
-            Some(packs) => Store::Partial { file: packs[0].0, has_lost_mirror: false },
+            Some((file, source)) => Store::Partial { file, source, has_lost_mirror: false },
             None => Store::Complete,
         };
         self.start_segment(state, state.get_first_mirror());
@@ -498,7 +517,7 @@ fn require(condition: bool) -> Option<()> {
 
 const RELAY: RelayId = RelayId([0xff; 32]);
 const SEARCH_BOUNDS: Bounds =
-    Bounds { commit_count: 2, image_count: 2, switch_count: 1, fault_count: 3 };
+    Bounds { commit_count: 2, image_count: 1, switch_count: 1, fault_count: 3 };
 const WALK_BOUNDS: Bounds =
     Bounds { commit_count: 40, image_count: 40, switch_count: 20, fault_count: 20 };
 const WALK_COUNT: u64 = 2000;

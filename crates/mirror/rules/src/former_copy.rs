@@ -107,12 +107,15 @@ pub fn may_have_intact_copy(
 /// Returns `copies` without the parts of all mirrors but one, if that one's image gives the state at
 /// `target_index`, and the other mirrors give it too. Of several such images it selects the newest.
 ///
-/// A relay may serve before it has read that image, because it is not the only copy of any row.
+/// A relay may serve before it has read that image, because it is not the only copy of any row. To keep
+/// that true, one of `commit_mirrors`, which get the next commits, must be another mirror.
 pub fn select_redundant_image(
     copies: &[SegmentCopy],
     target_index: u64,
+    commit_mirrors: &[usize],
 ) -> Option<Vec<SegmentCopy>> {
     let select_mirror = |mirror_index: usize| {
+        commit_mirrors.iter().find(|&&index| index != mirror_index)?;
         let mut selected = copies.to_vec();
         let others = selected.iter_mut().filter(|copy| copy.mirror_index != mirror_index);
         let other_copies = Vec::from_iter(others.map(|copy| {

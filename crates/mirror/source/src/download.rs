@@ -150,9 +150,12 @@ impl MirrorSource {
             connections.push((mirror, connection));
             plan = select_reads(&copies)?;
         }
+        let commit_mirrors = Vec::from_iter(
+            (0..connections.len()).filter(|&index| takes_commits(register, &connections[index].0)),
+        );
         let redundant_copies = plan.as_ref().filter(|plan| is_large(plan));
-        let redundant_copies =
-            redundant_copies.and_then(|_| select_redundant_image(&copies, target.index));
+        let redundant_copies = redundant_copies
+            .and_then(|_| select_redundant_image(&copies, target.index, &commit_mirrors));
         if let Some(copies) = &redundant_copies {
             plan = select_reads(copies)?;
         }
@@ -217,6 +220,12 @@ impl Download<'_> {
         let _ = output.send(None).await;
         Ok(())
     }
+}
+
+/// Returns whether the last commits of `register` went to `mirror`.
+pub(crate) fn takes_commits(register: &MirrorRegister, mirror: &MirrorAddress) -> bool {
+    let segment = register.segments.iter().rfind(|segment| !segment.mirrors.is_empty());
+    segment.is_some_and(|segment| segment.mirrors.iter().any(|item| item.address == *mirror))
 }
 
 /// Returns each mirror of `register` once.

@@ -1,7 +1,7 @@
 //! Restores an image: the pages without which the store cannot open first, and the others when a read
 //! needs them or in the background.
 
-use std::collections::{BTreeMap, HashMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, HashMap, VecDeque};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -14,7 +14,7 @@ use vireo_protocol::mirror::{MirrorAddress, MirrorRefusal, MirrorRegister, PAGE_
 use vireo_storage::{Image, ImageFile, PageRange, PartialFiles, StoreError};
 
 use crate::client::{Connection, MirrorError};
-use crate::download::DownloadError;
+use crate::download::{DownloadError, takes_commits};
 use crate::image_upload::describe_file;
 use crate::pages::PackLocation;
 use crate::{MirrorSource, RETRY_BACKOFF};
@@ -153,6 +153,11 @@ impl ImageDownload {
     /// other correct result, so they retry until only a restart of the process can use another copy.
     pub fn start_threads(self: Arc<Self>, files: Arc<PartialFiles>) -> Result<(), StoreError> {
         let database = self.source.options.database.clone();
+        let indexes =
+            BTreeSet::from_iter(self.locations.iter().flatten().map(|file| file.mirror_index));
+        let mirrors = indexes.into_iter().map(|index| self.mirrors[index].clone());
+        self.source.progress.lock().page_sources =
+            mirrors.filter(|mirror| !takes_commits(&self.register, mirror)).collect();
         for _ in 0..DEMAND_THREAD_COUNT {
             let (download, files) = (self.clone(), files.clone());
             database.spawn_thread("restore-demand", move || download.serve_requests(&files))?;

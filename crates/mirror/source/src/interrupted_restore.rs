@@ -14,7 +14,7 @@ use vireo_protocol::mirror::{MirrorAddress, MirrorOperation, MirrorRegister, Mir
 use vireo_storage::PartialFiles;
 
 use crate::client::Connection;
-use crate::download::list_mirrors;
+use crate::download::{list_mirrors, takes_commits};
 use crate::image_download::ImageDownload;
 use crate::local::{LocalStore, StoreHandle};
 use crate::pages::PackLocation;
@@ -68,6 +68,17 @@ impl MirrorSource {
         }
     }
 
+    /// Returns whether `mirror` has missing pages of the store, and so must not be the only mirror of new
+    /// commits: its loss would leave no complete copy. That does not apply once the other copy is lost.
+    pub(crate) fn is_page_source(&self, mirror: &MirrorAddress) -> bool {
+        let is_restoring = self.options.database.get_partial_files().is_some();
+        let progress = self.progress.lock();
+        is_restoring
+            && progress.page_sources.contains(mirror)
+            && !progress.status.is_copy_missing
+            && progress.links.iter().all(|link| link.address != *mirror)
+    }
+
     /// Returns whether the mirrors other than `lost_mirrors` hold every confirmed commit.
     pub(crate) async fn has_other_copy(&self, lost_mirrors: &BTreeSet<MirrorAddress>) -> bool {
         let Some(register) = self.get_register() else { return false };
@@ -84,7 +95,10 @@ impl MirrorSource {
             let summaries = connection.fetch_segments(MirrorRequest::ListSegments).await.ok()?;
             Some((mirror, connection, summaries))
         };
-        let mirrors = list_mirrors(register).into_iter().filter(|mirror| !omitted.contains(mirror));
+        let mut mirrors = Vec::from_iter(list_mirrors(register).difference(omitted).cloned());
+        // A file is read from the last mirror that has it, whose loss must leave the commits.
+        mirrors.sort_by_key(|mirror| !takes_commits(register, mirror));
+        let mirrors = mirrors.into_iter();
         let answers =
             join_all(mirrors.map(|mirror| timeout(LISTING_TIMEOUT, list_segments(mirror)))).await;
         let mut listing =

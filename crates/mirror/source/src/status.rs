@@ -152,6 +152,8 @@ pub(crate) struct Progress {
     /// Without `mirrors`, and with `Copying` for as long as `links` decide the state.
     pub status: SourceStatus,
     pub links: Vec<Arc<Link>>,
+    /// The mirrors from which the last restore on demand reads, unless they took the commits before it.
+    pub page_sources: Vec<MirrorAddress>,
     /// The register of the current segment.
     pub register: Option<Arc<Mutex<MirrorRegister>>>,
     pub image_mirror: Option<Arc<ImageMirror>>,

@@ -118,7 +118,8 @@ impl MirrorSource {
         delay: Duration,
     ) -> Result<Vec<OpenMirror>, String> {
         let (count, quorum) = (self.options.config.count, self.options.config.quorum);
-        let (mut candidates, mut attempts) = (candidates.into_iter(), FuturesUnordered::new());
+        let mut candidates = candidates.into_iter().filter(|address| !self.is_page_source(address));
+        let mut attempts = FuturesUnordered::new();
         let mut groups = [Vec::<OpenMirror>::new(), Vec::new()];
         let (mut errors, mut start_count) = (Vec::new(), count);
         let select_group =

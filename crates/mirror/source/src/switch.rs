@@ -223,6 +223,7 @@ impl Supervisor<'_> {
         let is_new = |address: &MirrorAddress| !working_mirrors.contains(address);
         let mut candidates =
             self.source.placement.lock().select_best(&working_mirrors, config.count);
+        candidates.retain(|address| !self.source.is_page_source(address));
         let has_expired_log =
             self.source.list_links().iter().any(|link| link.state.lock().has_expired_log);
         let reason = if working_mirrors.len() < link_count.max(1) {
