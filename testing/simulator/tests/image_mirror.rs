@@ -170,8 +170,8 @@ struct State {
     store: Store,
     /// For each mirror, the index and the file of the planned image.
     uploads: [Option<(u64, u128)>; 2],
-    /// A mirror, and trims that are on their way to it, each as a segment, an index and parts.
-    sent_trims: Option<(usize, SegmentHandle, Vec<(SegmentId, u64, Vec<u64>)>)>,
+    /// A mirror, and trims that are on their way to it.
+    sent_trims: Option<(usize, SegmentHandle, Vec<Trim>)>,
     /// Whether a mirror has lost its disk since the last confirmation.
     has_lost_mirror: bool,
 }
@@ -219,9 +219,8 @@ impl Design {
                 // One connection carries the trims and the uploads, so those wait for the trims' answers.
                 require(state.sent_trims.is_none() && state.uploads[mirror].is_none())?;
                 require(state.may_maintain(mirror) && state.store == Store::Complete)?;
-                let trims = state.list_trims(mirror).into_iter();
-                let trims = trims.map(|trim| (trim.segment, trim.through_index, trim.part_ids));
-                state.sent_trims = Some((mirror, state.get_handle(mirror), trims.collect()));
+                state.sent_trims =
+                    Some((mirror, state.get_handle(mirror), state.list_trims(mirror)));
                 // The mirror model covers the first mirror's late trims.
                 if mirror == state.get_first_mirror() {
                     self.apply_action(state, Action::DeliverTrims)?;
@@ -229,7 +228,7 @@ impl Design {
             }
             Action::DeliverTrims => {
                 let (mirror, handle, trims) = state.sent_trims.take()?;
-                for (segment, through_index, part_ids) in trims {
+                for Trim { segment, through_index, part_ids } in trims {
                     let _ = state.mirrors[mirror].trim_segment(
                         RELAY,
                         handle,

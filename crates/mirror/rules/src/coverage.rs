@@ -136,7 +136,7 @@ pub struct LogRange<'a> {
 }
 
 /// Data of one segment that newer parts replace.
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub struct Trim {
     /// The segment.
     pub segment: SegmentId,
