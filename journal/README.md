@@ -24,6 +24,7 @@ time; [docs/](../docs/) describes the current one.
 
 - [The fleet's agent and controller](fleet-controller.md)
 - [One URL, one record, and hops](fleet-record.md)
+- [A fleet on separate machines](fleet-size.md)
 - [Taking over a fleet (design)](fleet-takeover.md)
 
 ## Mirrors and takeover

@@ -28,6 +28,16 @@ all three voters' machines, so a second controller cannot decide one until the f
 
 An old copy of the operator's files is a different mistake, and would undo a removal or create a cell again. The plan has a chain of digests, and an agent accepts only a plan that extends its own.
 
+Leases alone let two partitioned controllers each take one side, declare the other dead, and store diverging plans, after which neither copy of the files was accepted. A controller now
+acts only once most machines hold its lease and its revision. A revision that reached fewer has had no effect, so one that is no shorter replaces it. The price: with half of the machines lost,
+the operator must remove them before anything is repaired.
+
+## Nodes that never catch up
+
+A new node that crashed or lacked space kept its cell unstable, and so stopped repairs and upgrades. Counting crashes would miss a full disk, where the process runs and refuses each snapshot. The agent
+instead reports a node whose files have reached no new largest size for `replacement_delay`. The first version applied that to every node. The simulation then showed a broken release spreading
+to four machines instead of one, as its crashing voters were replaced. Only a node that has never joined counts. An agent that cannot write answers no report, which makes its machine a dead one.
+
 ## Simulation
 
 `crates/fleet/core/tests/simulation` runs the production decisions, leases and last checks against modelled Raft groups: machines fail and are reinstalled, the operator adds, removes and upgrades,

@@ -44,7 +44,11 @@ pub(crate) struct Options {
 }
 
 pub(super) fn write_fleet_files(options: Options, output: Output) -> Result<()> {
-    let mut relay_settings = toml! { admission = { registrations = "invite", moves = "invite" } };
+    let mut relay_settings = toml! {
+        admission = { registrations = "invite", moves = "invite" }
+        // A needless election makes 14,000 devices log in at a busy machine. See `journal/fleet-size.md`.
+        replication = { election_timeout = "1s" }
+    };
     let (mut federation_path, mut adopted_relay) =
         (options.federation.clone().unwrap_or_default(), None);
     if let Some(path) = &options.adopt {

@@ -326,18 +326,6 @@ impl PlacementHandler<'_> {
         {
             return Ok(None);
         }
-        // Only its user's own move may open such an account again.
-        if export.protocol_version < 4
-            && export.pull.route.standby
-            && header.is_erased()
-            && !header.is_closed
-        {
-            self.record_export_failure(format!(
-                "the operator has deleted the account, which a relay of protocol version 3 such as {} cannot record",
-                export.pull.route.home
-            ));
-            return Ok(None);
-        }
         self.export_failure = None;
         if export.protocol_version < 4 {
             rows.retain(|row| row.key[0] != RowKind::BlockChanges as u8);
