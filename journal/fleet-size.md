@@ -53,5 +53,5 @@ These were measured only together.
 delay was 15 s, and it had been 14 s before them. Then a machine was cut off, and its nine cells did not recover for 150 s, although the others carried a twofold burst meanwhile. 328,000 messages were unsaved at the end of the drain; none was lost.
 
 The placement had formed eight closed groups of three machines, because it counted only nodes. So all nine cells of the dead machine depended on the same two, of which one had 40% steal. The other won all three elections, and
-got 42,000 logins. Placement now also minimizes the cells that two machines share, from 9 to at most 3. The expected number of cells that two failures stop is the same, but it is now about one each time,
+got 42,000 logins. Placement now also minimizes the cells that two machines share, from 9 to at most 2; ties are broken by a hash, because in a fixed order the last machines shared 4. The expected number of cells that two failures stop is the same, but it is now about one each time,
 instead of nine in one case of twelve. The addition had also moved eight leaders, because ties went to the first voter. They now go to a follower.

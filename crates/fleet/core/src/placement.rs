@@ -5,6 +5,8 @@
 
 use std::collections::BTreeMap;
 
+use vireo_protocol::{Digest, encode};
+
 use crate::{Action, Cell, CellLayout, CellPhase, Layout, Member, Plan, Step, VOTER_COUNT};
 
 /// The number of stores that a machine copies at once.
@@ -113,8 +115,13 @@ impl Layout<'_> {
             let known_count = placement.len();
             while placement.len() < VOTER_COUNT {
                 let candidates = self.list_candidates(cell_index, &placement);
+                // In a fixed order of ties, the last machines would always remain for the same cells.
                 let compute_cost = |&index: &usize| {
-                    self.compute_cost(&[&placement[..], &[Some(index)]].concat(), &loads)
+                    let placement = [&placement[..], &[Some(index)]].concat();
+                    (
+                        self.compute_cost(&placement, &loads),
+                        Digest::compute(&[&encode(&(cell_index, index))]).0,
+                    )
                 };
                 let Some(index) = candidates.min_by_key(compute_cost) else { return };
                 placement.push(Some(index));

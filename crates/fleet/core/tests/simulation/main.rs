@@ -367,7 +367,7 @@ fn each_machine_of_a_large_fleet_shares_few_cells_with_another() {
         for other in &hosts[..index] {
             let shared_count =
                 host.nodes.keys().filter(|cell| other.nodes.contains_key(cell)).count();
-            assert!(shared_count <= 3, "host {index} shares {shared_count} cells with another");
+            assert!(shared_count <= 2, "host {index} shares {shared_count} cells with another");
         }
     }
 }
