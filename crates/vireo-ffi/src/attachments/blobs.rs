@@ -58,63 +58,87 @@ impl Client {
             .run_call(|client| async move {
                 let sink = Arc::new(Blob::new(Vec::new()));
                 client.download_attachment_to(&attachment, sink.clone(), &options).await?;
-                Ok(Blob::new(vec![sink.join_parts()]))
+                Ok(Blob::new(vec![sink.0.lock().join_parts()]))
             })
             .await
     }
 }
 
-/// The concatenation of the browser's blobs.
-struct Blob(Mutex<SendWrapper<Vec<web_sys::Blob>>>);
+/// A browser's blob that can grow. Each read or creation of one is a round trip to another process, so
+/// both are buffered.
+struct Blob(Mutex<BlobState>);
+
+struct BlobState {
+    parts: SendWrapper<Vec<web_sys::Blob>>,
+    /// The content that follows `parts`.
+    appended: Vec<u8>,
+    /// The offset and the content of the last read.
+    window: (u64, Vec<u8>),
+}
 
 impl Blob {
     fn new(parts: Vec<web_sys::Blob>) -> Self {
-        Self(Mutex::new(SendWrapper::new(parts)))
+        let (parts, appended, window) = (SendWrapper::new(parts), Vec::new(), Default::default());
+        Self(Mutex::new(BlobState { parts, appended, window }))
+    }
+}
+
+impl BlobState {
+    fn flush(&mut self) {
+        if !self.appended.is_empty() {
+            let bytes = Array::of1(&Uint8Array::from(&self.appended[..]));
+            self.parts.push(web_sys::Blob::new_with_u8_array_sequence(&bytes).unwrap_throw());
+            self.appended.clear();
+        }
     }
 
     /// Copies no content.
-    fn join_parts(&self) -> web_sys::Blob {
-        let mut parts = self.0.lock();
-        if parts.len() != 1 {
-            let joined = web_sys::Blob::new_with_blob_sequence(&Array::from_iter(parts.drain(..)));
-            parts.push(joined.unwrap_throw());
+    fn join_parts(&mut self) -> web_sys::Blob {
+        self.flush();
+        if self.parts.len() != 1 {
+            let joined =
+                web_sys::Blob::new_with_blob_sequence(&Array::from_iter(self.parts.drain(..)));
+            self.parts.push(joined.unwrap_throw());
         }
-        parts[0].clone()
+        self.parts[0].clone()
     }
 
-    fn slice(&self, start: u64, end: u64) -> io::Result<web_sys::Blob> {
+    fn slice(&mut self, start: u64, end: u64) -> io::Result<web_sys::Blob> {
         self.join_parts().slice_with_f64_and_f64(start as f64, end as f64).map_err(convert_error)
     }
 }
 
 impl AttachmentSource for Blob {
     fn get_length(&self) -> io::Result<u64> {
-        Ok(self.join_parts().size() as u64)
+        Ok(self.0.lock().join_parts().size() as u64)
     }
 
     /// The browser refuses to read a file that has changed since the user chose it.
     fn read_at(&self, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
-        let slice = self.slice(offset, offset + buffer.len() as u64)?;
-        let read = FileReaderSync::new().and_then(|reader| reader.read_as_array_buffer(&slice));
-        let bytes = Uint8Array::new(&read.map_err(convert_error)?.into());
-        if bytes.length() as usize != buffer.len() {
-            return Err(io::ErrorKind::UnexpectedEof.into());
+        let (mut state, end) = (self.0.lock(), offset + buffer.len() as u64);
+        if offset < state.window.0 || end > state.window.0 + state.window.1.len() as u64 {
+            let slice = state.slice(offset, end.max(offset + BUFFER_BYTES as u64))?;
+            let read = FileReaderSync::new().and_then(|reader| reader.read_as_array_buffer(&slice));
+            state.window = (offset, Uint8Array::new(&read.map_err(convert_error)?.into()).to_vec());
         }
-        bytes.copy_to(buffer);
-        Ok(())
+        let (start, bytes) = &state.window;
+        io::Read::read_exact(&mut &bytes[(offset - start) as usize..], buffer)
     }
 }
 
 impl AttachmentSink for Blob {
     fn append(&self, bytes: &[u8]) -> io::Result<()> {
-        let part = web_sys::Blob::new_with_u8_array_sequence(&Array::of1(&Uint8Array::from(bytes)));
-        self.0.lock().push(part.map_err(convert_error)?);
+        let mut state = self.0.lock();
+        state.appended.extend_from_slice(bytes);
+        if state.appended.len() >= BUFFER_BYTES {
+            state.flush();
+        }
         Ok(())
     }
 
     fn truncate(&self, length: u64) -> io::Result<()> {
-        let rest = self.slice(0, length)?;
-        **self.0.lock() = vec![rest];
+        let mut state = self.0.lock();
+        (*state.parts, state.window) = (vec![state.slice(0, length)?], Default::default());
         Ok(())
     }
 
@@ -132,7 +156,7 @@ impl FromJs for Blob {
 
 impl IntoJs for Blob {
     fn into_js(self) -> JsValue {
-        self.join_parts().into()
+        self.0.into_inner().join_parts().into()
     }
 }
 
@@ -174,3 +198,5 @@ impl FromJs for Arc<Progress> {
         Ok(Self::new(Progress(sender)))
     }
 }
+
+const BUFFER_BYTES: usize = 4 << 20;
