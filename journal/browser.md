@@ -20,8 +20,14 @@ The limit is 1.5 MB compressed. The spike had 1.5 MB with gzip and 1.1 MB with B
 | `"z"` and one code unit for the workspace's crates; SQLite without FTS5, R-tree and sessions | 4.79 MB | 1.96 MB | 1.46 MB |
 | The same with `wasm-opt -Oz`, which is not used: 40 s of CPU and another tool | 4.53 MB | 1.94 MB | |
 | One instance of the transaction, task and call wrappers for all result types (`platform::erased`); no `tracing` | 4.10 MB | 1.71 MB | |
+| With attachments | | 1.84 MB | 1.39 MB |
+| `--max-store-memcpy=1`, so that LLVM does not unroll copies. No time changed measurably | 4.08 MB | 1.66 MB | |
+| Not used: dependencies at `"z"` too, with SIMD | 4.03 MB | 1.64 MB | |
+| Not used: functions sorted by name with `wasm-opt`, for gzip's 32 KB window | | 1.57 MB | |
 
-Each of about 250 call sites had its own copy of five nested futures, and of their destructors.
+**With gzip the limit is missed.** What remains is flat: SQLite has 0.76 MB of the code, and the largest function 43 KB.
+
+Each call site had its own copy of five nested futures, and of their destructors.
 SQLite's `OMIT` options were dropped: the prekeys need its JSON functions, and a missing function would fail only at run time.
 
 ## Batching

@@ -1,10 +1,15 @@
 /** The package's calls, with the command line as the other side. */
 
 import assert from "node:assert/strict";
+import { execFileSync } from "node:child_process";
 import { randomBytes } from "node:crypto";
+import { once } from "node:events";
 import { readFileSync, writeFileSync } from "node:fs";
+import { type AddressInfo, connect } from "node:net";
 import { join } from "node:path";
+import { pipeline } from "node:stream";
 import { after, before, test } from "node:test";
+import { createServer } from "node:tls";
 import { Testbed, TIMEOUT_MS } from "./support.js";
 
 const testbed = new Testbed();
@@ -215,6 +220,32 @@ test("devices are linked in both directions, and revoked", options, async () => 
   assert.deepEqual(result, { isSameDevice: true, deviceCount: 3, isRevoked: [true], code: "unauthorized" });
 });
 
+test("a relay is reached over TLS", options, async () => {
+  const { tab } = await createUsers("tls");
+  const values = "req -x509 -newkey ec -pkeyopt ec_paramgen_curve:P-256 -noenc -subj /CN=localhost -keyout -";
+  const pem = execFileSync("openssl", values.split(" "), { stdio: ["ignore", "pipe", "ignore"] });
+  const { hostname, port } = new URL(testbed.relays[2].url);
+  const proxy = createServer({ key: pem, cert: pem }, (socket) =>
+    pipeline(socket, connect(Number(port), hostname), socket, () => {}),
+  );
+  await once(proxy.unref().listen(0, "127.0.0.1"), "listening");
+  const url = `https://127.0.0.1:${(proxy.address() as AddressInfo).port}`;
+  assert.equal(await tab.evaluate((url) => client.discoverRelay(url), url), testbed.relays[2].id);
+});
+
+test("an ephemeral message reaches another profile", options, async () => {
+  const { tab, account } = await createUsers("ephemerals");
+  const result = await tab.evaluate(async (url) => {
+    const other = await vireo.Client.openOrCreate("other", url);
+    const stream = await other.openEphemerals();
+    // It is lost until the recipient has subscribed.
+    const timer = setInterval(async () => client.sendEphemeral(await other.getAccountId(), "typing"), 100);
+    const { sender, content } = await stream.nextMessage().finally(() => clearInterval(timer));
+    return [sender, new TextDecoder().decode(content)];
+  }, testbed.relays[2].url);
+  assert.deepEqual(result, [account, "typing"]);
+});
+
 test("bad input and an abort fail only their call", options, async () => {
   const { tab, peer } = await createUsers("input");
   const codes = await tab.evaluate(async (peer) => {
@@ -246,4 +277,20 @@ test("bad input and an abort fail only their call", options, async () => {
     ];
   }, peer);
   assert.deepEqual(codes, ["invalid_argument", "TimeoutError", "message", "too_large", "no_account", "closed"]);
+});
+
+// Last, because it ends a relay.
+test("without a home, messages wait in the outbox and can be cancelled", options, async () => {
+  const relay = testbed.relays[2];
+  const { tab, account } = await testbed.openClient(await testbed.startBrowser("offline"), relay);
+  await tab.evaluate(() => client.close());
+  for (const { pid } of relay.nodes) process.kill(pid, "SIGKILL");
+  const result = await tab.evaluate(async (recipient) => {
+    globalThis.client = await vireo.Client.open("test");
+    const [id] = await client.enqueue(["cancelled", "kept"].map((content) => ({ recipient, content })));
+    await client.cancelMessage(id ?? 0);
+    while (!(await client.getLastError())) await new Promise((resolve) => setTimeout(resolve, 20));
+    return (await client.listOutbox()).map(({ excerpt }) => new TextDecoder().decode(excerpt));
+  }, account);
+  assert.deepEqual(result, ["kept"]);
 });

@@ -24,6 +24,8 @@ export const TIMEOUT_MS = 120_000;
 const BINARY = process.env.VIREO_BINARY ?? join(import.meta.dirname, "../../../../../target/debug/vireo");
 const CHROMIUM_OPTIONS = {
   executablePath: process.env.CHROMIUM ?? execFileSync("which", ["chromium"], { encoding: "utf8" }).trim(),
+  // For the test of TLS.
+  ignoreHTTPSErrors: true,
 };
 
 export interface Relay {
