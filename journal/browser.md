@@ -35,6 +35,11 @@ SQLite's `OMIT` options were dropped: the prekeys need its JSON functions, and a
 A worker has one thread, and gets each frame as a task. In the spike each frame became a commit (85 s for 10,000 messages) until a 2 ms timer
 collected them. Here `spawn_blocking` first lets the waiting events run, so what arrives during a transaction shares the next one, without a timer.
 
+## Attachments
+
+Each `FileReaderSync` read and each `new Blob` is a round trip to Chromium's main process: 44% of an upload's time and 30% of a download's, on a loaded machine.
+Buffers of 4 MiB took 200 MB from 20 to 13 s up, and from 11 to 10 s down, in runs at different times.
+
 ## The directory
 
 A browser cannot open the directory's TLS connection.

@@ -141,5 +141,6 @@ pub(super) fn convert_io_error(error: io::Error) -> Error {
     Error::File(error.to_string())
 }
 
-const BATCH_CHUNKS: u32 = 64;
+/// In a browser, a batch holds up the client's only thread.
+const BATCH_CHUNKS: u32 = if cfg!(target_family = "wasm") { 4 } else { 64 };
 const MAX_CONCURRENT_BATCHES: usize = 3;

@@ -58,6 +58,23 @@ try {
     assert.equal(length, megabyteCount * 1e6);
     await tab.evaluate((id) => client.deleteAttachment(id), attachment.id);
   }
+  const latencies = await tab.evaluate(async (peer) => {
+    const latencies = [];
+    let isUploading = true;
+    const upload = client.uploadAttachment(new Blob([new Uint8Array(50e6)]), "file").finally(() => {
+      isUploading = false;
+    });
+    while (isUploading) {
+      const startedAt = performance.now();
+      await client.send(peer, "text");
+      latencies.push(Math.round(performance.now() - startedAt));
+    }
+    await upload;
+    return latencies.sort((left, right) => left - right);
+  }, peer);
+  console.log(
+    `a message during an upload: median ${latencies[latencies.length >> 1]} ms, worst ${latencies.at(-1)} ms`,
+  );
   await printDuration("move", () => tab.evaluate((url) => client.moveTo(url), otherRelay.url));
 } finally {
   await testbed.stop();
