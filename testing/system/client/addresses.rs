@@ -89,6 +89,15 @@ async fn commands_take_addresses_and_refuse_unusable_names() {
     for (text, code) in [("carol@b.test", "not_found"), ("bob@", "invalid_argument")] {
         federation.run_user_command("alice", &["send", text, "text"]).await.expect_error(code);
     }
+
+    let node = federation.get_node(1);
+    for command in ["accounts", "suspend", "block"] {
+        let lines = node.run_admin_command(&[command, "Bob@b.test"]).await.unwrap();
+        let output = json!(lines).to_string();
+        assert!(output.contains(bob["account"].as_str().unwrap()), "{command}: {output}");
+    }
+    let error = node.run_admin_command(&["block", "relay@b.test"]).await.unwrap_err();
+    assert!(format!("{error:#}").contains("not_found"), "{error:#}");
 }
 
 #[tokio::test]

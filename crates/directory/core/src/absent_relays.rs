@@ -103,7 +103,9 @@ impl Transaction<'_> {
         FinishExportReport { id, generation }: FinishExportReport,
     ) -> Result<bool, RequestError> {
         self.authorize_exporter(caller, id)?;
-        let Some(row) = self.read_repair_takeover(id.relay)? else { return Ok(false) };
+        // An assignment from the restored state has not sealed the mirrors again.
+        let row = self.read_repair_takeover(id.relay)?.filter(|row| row.is_assigned);
+        let Some(row) = row else { return Ok(false) };
         if row.generation != generation {
             return Err(RequestError::Repairing);
         }

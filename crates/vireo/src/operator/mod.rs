@@ -1,5 +1,6 @@
 //! Commands for the operator of a relay.
 
+mod account_argument;
 mod accounts;
 mod backup;
 mod data_directory;
@@ -21,8 +22,9 @@ pub(crate) mod table;
 use std::path::PathBuf;
 
 use anyhow::Result;
-use vireo_protocol::{AccountId, MessageKey, RelayId};
+use vireo_protocol::{MessageKey, RelayId};
 
+use self::account_argument::AccountArgument;
 use self::node::Node;
 use crate::Context;
 use crate::error::CodedError;
@@ -74,7 +76,7 @@ pub(crate) enum AdminCommand {
     /// Show where an outgoing message is, and why
     Message {
         /// The sending account
-        sender: AccountId,
+        sender: AccountArgument,
         /// The message's key
         message_key: MessageKey,
     },
@@ -82,13 +84,13 @@ pub(crate) enum AdminCommand {
     Moves,
     /// List the hosted accounts, or show one
     Accounts {
-        /// The account's id
-        account: Option<AccountId>,
+        /// The account's id or address
+        account: Option<AccountArgument>,
     },
     /// Permanently replace unreadable timeline entries with `reset` entries, so that the account can move
     DiscardEntries {
-        /// The account's id
-        account: AccountId,
+        /// The account's id or address
+        account: AccountArgument,
         /// The first unreadable position, which `accounts` and `drain` report after a failed move
         position: u64,
     },
@@ -135,12 +137,15 @@ pub(crate) async fn run_command(command: Command, context: &Context) -> Result<(
         AdminCommand::Pause { peer } => queue::control_peer(node, peer, "pause").await,
         AdminCommand::Resume { peer } => queue::control_peer(node, peer, "resume").await,
         AdminCommand::Message { sender, message_key } => {
-            queue::print_message(node, sender, message_key).await
+            queue::print_message(node, sender.resolve_id(node).await?, message_key).await
         }
         AdminCommand::Moves => accounts::print_moves(node).await,
-        AdminCommand::Accounts { account } => accounts::print_accounts(node, account).await,
+        AdminCommand::Accounts { account } => {
+            let account = AccountArgument::resolve_optional_id(account, node).await?;
+            accounts::print_accounts(node, account).await
+        }
         AdminCommand::DiscardEntries { account, position } => {
-            accounts::discard_entries(node, account, position).await
+            accounts::discard_entries(node, account.resolve_id(node).await?, position).await
         }
         AdminCommand::Moderation(command) => moderation::run_command(node, command).await,
         AdminCommand::Reload => node.reload_config().await,

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use anyhow::{Result, bail};
+use anyhow::{Result, bail, ensure};
 use serde_json::json;
 use vireo_core::{AccountState, AccountSummary};
 use vireo_protocol::directory::ReadFleet;
@@ -12,6 +12,7 @@ use vireo_relay::moderation::{
     SenderSummary, StoredReport,
 };
 
+use super::account_argument::AccountArgument;
 use super::node::Node;
 use super::table::{format_optional, format_time, print_table};
 use crate::error::CodedError;
@@ -30,15 +31,15 @@ pub(crate) enum Command {
     /// List users' reports, the newest first
     Reports {
         /// List only those about this account
-        account: Option<AccountId>,
+        account: Option<AccountArgument>,
         /// Maximum number of reports
         #[arg(long, default_value_t = 100)]
         limit: usize,
     },
     /// Refuse an account's new messages; it can still read and move
     Suspend {
-        /// The account's id
-        account: AccountId,
+        /// The account's id or address
+        account: AccountArgument,
         /// A note for `restrictions`
         #[arg(long, default_value = "", hide_default_value = true, value_name = "TEXT")]
         reason: String,
@@ -48,14 +49,14 @@ pub(crate) enum Command {
     },
     /// End a suspension
     Unsuspend {
-        /// The account's id
-        account: AccountId,
+        /// The account's id or address
+        account: AccountArgument,
     },
     /// Expire the messages from and to an account, or all accounts of a relay
     Block {
-        /// The id of the account or the relay
+        /// The account's id or address, or the relay's id
         #[arg(value_parser = parse_block)]
-        id: Rule,
+        id: BlockTarget,
         /// Also block the other current cells of the relay's fleet
         #[arg(long)]
         fleet: bool,
@@ -65,9 +66,9 @@ pub(crate) enum Command {
     },
     /// End a block
     Unblock {
-        /// The id of the account or the relay
+        /// The account's id or address, or the relay's id
         #[arg(value_parser = parse_block)]
-        id: Rule,
+        id: BlockTarget,
         /// Also unblock the other current cells of the relay's fleet
         #[arg(long)]
         fleet: bool,
@@ -75,8 +76,8 @@ pub(crate) enum Command {
     /// Give an account lower or higher limits than the relay's
     #[command(group = clap::ArgGroup::new("change").required(true).multiple(true))]
     Limit {
-        /// The account's id
-        account: AccountId,
+        /// The account's id or address
+        account: AccountArgument,
         /// Its messages to other accounts
         #[arg(long, value_name = "N", group = "change")]
         messages_per_hour: Option<u32>,
@@ -94,8 +95,8 @@ pub(crate) enum Command {
     Restrictions,
     /// Erase an account's messages and settings from this relay and its mirrors
     Delete {
-        /// The account's id
-        account: AccountId,
+        /// The account's id or address
+        account: AccountArgument,
         /// Confirm that its unread messages are lost
         #[arg(long)]
         yes: bool,
@@ -103,6 +104,12 @@ pub(crate) enum Command {
         #[arg(long, conflicts_with = "yes")]
         status: bool,
     },
+}
+
+#[derive(Clone)]
+pub(crate) enum BlockTarget {
+    Account(AccountArgument),
+    Relay(RelayId),
 }
 
 #[derive(Clone, Copy, clap::ValueEnum)]
@@ -121,12 +128,15 @@ pub(super) async fn run_command(node: &Node, command: Command) -> Result<()> {
     match command {
         Command::Senders { sort, limit } => print_senders(node, sort, limit).await,
         Command::Reports { account, limit } => {
-            print_reports(node, ReportQuery { sender: account, limit }).await
+            let sender = AccountArgument::resolve_optional_id(account, node).await?;
+            print_reports(node, ReportQuery { sender, limit }).await
         }
         Command::Suspend { account, reason, cancel_queued } => {
+            let account = account.resolve_id(node).await?;
             add_rule(node, Rule::Suspend { account, cancels_queue: cancel_queued }, reason).await
         }
         Command::Unsuspend { account } => {
+            let account = account.resolve_id(node).await?;
             remove_rule(node, Rule::Suspend { account, cancels_queue: false }).await
         }
         Command::Block { id, fleet, reason } => {
@@ -143,38 +153,42 @@ pub(super) async fn run_command(node: &Node, command: Command) -> Result<()> {
         }
         Command::Limit { account, messages_per_hour, new_recipients_per_hour, reset, reason } => {
             let limits = SenderLimits { messages_per_hour, new_recipients_per_hour };
-            let rule = Rule::Limit { account, limits };
+            let rule = Rule::Limit { account: account.resolve_id(node).await?, limits };
             if reset { remove_rule(node, rule).await } else { add_rule(node, rule, reason).await }
         }
         Command::Restrictions => print_decisions(node).await,
-        Command::Delete { account, status: true, .. } => {
-            print_erasure(node, node.get(&format!("/accounts/{account}"), &()).await?)
-        }
-        Command::Delete { account, yes: true, .. } => delete_account(node, account).await,
-        Command::Delete { account, .. } => bail!(CodedError::new(
-            "usage",
-            format!(
+        Command::Delete { account, yes, status } => {
+            let account = account.resolve_id(node).await?;
+            if status {
+                return print_erasure(node, node.get(&format!("/accounts/{account}"), &()).await?);
+            }
+            let detail = format!(
                 "this permanently erases the unread messages of {account}; repeat it with --yes"
-            )
-        )),
+            );
+            ensure!(yes, CodedError::new("usage", detail));
+            delete_account(node, account).await
+        }
     }
 }
 
-fn parse_block(text: &str) -> Result<Rule, String> {
-    match text.trim().to_lowercase().starts_with("relay") {
-        true => text.parse::<RelayId>().map(Rule::BlockRelay).map_err(|error| error.to_string()),
-        false => {
-            text.parse::<AccountId>().map(Rule::BlockAccount).map_err(|error| error.to_string())
-        }
-    }
+fn parse_block(text: &str) -> Result<BlockTarget> {
+    Ok(match text.trim().to_lowercase().starts_with("relay") && !text.contains('@') {
+        true => BlockTarget::Relay(text.parse()?),
+        false => BlockTarget::Account(text.parse()?),
+    })
 }
 
 /// A record can list any relay, so only those that have joined the same fleet count as its cells.
-async fn expand_block(node: &Node, rule: Rule, includes_fleet: bool) -> Result<Vec<Rule>> {
-    let relay = match rule {
-        _ if !includes_fleet => return Ok(vec![rule]),
-        Rule::BlockRelay(relay) => relay,
-        _ => bail!(CodedError::new("usage", "--fleet needs the id of a relay")),
+async fn expand_block(node: &Node, target: BlockTarget, includes_fleet: bool) -> Result<Vec<Rule>> {
+    let relay = match target {
+        BlockTarget::Relay(relay) if includes_fleet => relay,
+        BlockTarget::Relay(relay) => return Ok(vec![Rule::BlockRelay(relay)]),
+        BlockTarget::Account(account) if !includes_fleet => {
+            return Ok(vec![Rule::BlockAccount(account.resolve_id(node).await?)]);
+        }
+        BlockTarget::Account(_) => {
+            bail!(CodedError::new("usage", "--fleet needs the id of a relay"))
+        }
     };
     let (directory, _) = super::decommission::create_directory_client(&node.config)?;
     // A directory of release ae6e30d refuses an unknown request only inside a checked one.
