@@ -153,7 +153,8 @@ fn start_runtime(arguments: Arguments, output: Output) -> anyhow::Result<()> {
         Command::Mirror(MirrorCommand::Run(_)) => 1,
         _ => std::thread::available_parallelism().map_or(1, usize::from),
     };
-    if core_count < MIN_CORE_COUNT_FOR_HUGE_PAGES {
+    // Child processes inherit the setting, so the commands that start nodes keep huge pages.
+    if core_count < MIN_CORE_COUNT_FOR_HUGE_PAGES || matches!(arguments.command, Command::User(_)) {
         // A sandbox may refuse the call, which costs only memory.
         let _ = rustix::thread::disable_transparent_huge_pages(true);
     }

@@ -123,7 +123,7 @@ pub(super) async fn hash_chunks(
         run_blocking(move || indexes.map(hash).collect::<Result<Vec<_>>>())
     };
     let starts = stream::iter((0..chunk_count).step_by(BATCH_CHUNKS as usize));
-    let batches = starts.map(hash_batch).buffered(MAX_CONCURRENT_BATCHES);
+    let batches = starts.map(hash_batch).buffered(MAX_THREAD_COUNT);
     // A caller's timeout can then tell a slow disk from a stall.
     batches.inspect(|_| options.progress.send_modify(|_| {})).try_concat().await
 }
@@ -143,4 +143,5 @@ pub(super) fn convert_io_error(error: io::Error) -> Error {
 
 /// In a browser, a batch holds up the client's only thread.
 const BATCH_CHUNKS: u32 = if cfg!(target_family = "wasm") { 4 } else { 64 };
-const MAX_CONCURRENT_BATCHES: usize = 3;
+/// The blocking threads of one transfer. Each has a heap of its own, of about 0.7 MiB.
+pub(super) const MAX_THREAD_COUNT: usize = 3;

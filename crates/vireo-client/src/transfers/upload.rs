@@ -3,6 +3,7 @@
 use std::future::ready;
 use std::sync::Arc;
 
+use tokio::sync::Semaphore;
 use vireo_protocol::attachment::{
     self, AttachmentId, ChunkQuery, StoredAttachment, check_attachment_length, count_chunks,
     get_chunk_offset,
@@ -13,7 +14,7 @@ use vireo_protocol::{ApiError, Blob, ErrorCode, Timestamp};
 use super::TransferOptions;
 use super::channel::Channel;
 use super::download::{convert_missing_error, decrypt_chunk};
-use super::storage::{AttachmentSource, hash_chunks, read_chunk, run_io};
+use super::storage::{AttachmentSource, MAX_THREAD_COUNT, hash_chunks, read_chunk, run_io};
 use super::window::transfer_chunks;
 use crate::attachment::sanitize_name;
 use crate::context::Context;
@@ -44,14 +45,16 @@ impl Context {
         };
         attachment.key = self.choose_key(&attachment, options).await?;
         let shared = Arc::new((source.clone(), ChunkCipher::new(&attachment), chunk_digests));
-        let encrypt_chunk = |index| {
-            let shared = shared.clone();
+        let (shared, threads) = (&shared, &Semaphore::new(MAX_THREAD_COUNT));
+        let encrypt_chunk = |index| async move {
+            let (shared, _permit) = (shared.clone(), threads.acquire().await);
             run_blocking(move || {
                 let (source, cipher, chunk_digests) = &*shared;
                 let chunk = read_chunk(&**source, length, index)?;
                 let chunk = cipher.encrypt_chunk(index, chunk, chunk_digests);
                 chunk.map(Blob::from).ok_or_else(create_changed_error)
             })
+            .await
         };
         attachment.expires_at =
             self.store_chunks(&channel, &attachment, options, encrypt_chunk).await?.expires_at;
