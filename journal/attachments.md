@@ -44,3 +44,25 @@ Rejected:
 - **Random nonces, in one pass.** They cannot repeat, but a resumed upload of a changed file would mix two versions, and finding that needs the same digests.
 - **A key from the content and the device's seed alone.** It needs no stored row, and a file that is sent twice is stored once. But an earlier recipient
   could then see that the file was sent again, and deleting one message could delete the file of another.
+
+## Storage and transfer
+
+| Decision | Reason | Rejected |
+|---|---|---|
+| Chunks are rows of the owner's account | Mirrors, moves, takeovers, restores and erasure then need no second mechanism. | A blob store beside the database |
+| 64 KiB, not the first design's 256 KiB | A text waits for one chunk on a slow link, and a reset loses the chunks in flight. | |
+| An upload's state is up to 256 ranges | Chunks overtake each other on the way to the commit. | A count of chunks, which needs their order |
+| The delay-based window of [bulk copies](bulk-copies.md), on the device, on each peer link and before a relay's commits and reads | A fixed window either leaves a long path idle or fills the queue of a slow one. One limiter for each relay also bounds the sum of all transfers. | A fixed window; a fixed rate alone |
+| A second connection for files of several chunks | Priority in a send queue does not reorder a socket's buffer. | |
+| An upload is refused with `moving` during an export | Chunks that arrive during the copy would be left for the fence. | Sending them after the fence, which needs a state that spans two relays |
+| A drain moves accounts with attachments last, in at most half of its window | Otherwise a few large accounts occupy the window. | |
+| One sweep timer for each account | An archived account must expire its attachments too. | A timer for each attachment |
+
+Mistakes that the tests and the benchmark found:
+
+- The sweep ran at most hourly, so a short retention was not kept. That floor now applies only above 256 attachments.
+- `vireo send` of 1 GiB had a peak RSS of 77 MiB, of which 45 MiB were there for 10 KB. Transparent huge pages took 26 MiB, and a
+  blocking thread for each of the window's 30 chunks another 8 MiB. User commands now disable the former, and a transfer has three threads.
+
+Deleting 500 MB reduced an idle relay's tables from 390 MiB to 1 MiB within 35 s, and its mirror's copy from 494 MiB to 4 MiB. The 187 MiB of the relay's
+log stay for reuse. No test asserts these sizes; the tests assert that the rows and the quota are freed.
