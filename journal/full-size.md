@@ -114,3 +114,8 @@ relays on the machines with the least steal?
 - **A starved relay adds load to itself.** Of relay 0's 2.76 million transmissions, 1.63 million were repetitions after 465,000 flow timeouts. It received 485,000 repeated deliveries beside
   1.02 million new ones. In the previous run, repetitions were 10% of its transmissions. The likely cause is that a flow's timeout runs while its verdict waits in the relay's own queue.
 - A drain ends after 120 s, but the audit then waits for a relay that is slow and still answers. It needs a deadline, and the report should be written without it.
+
+# After image mirrors, sleeping loops and flow timeouts by evidence
+
+**Question.** Do the small relays' fewer wake-ups and rarer images bring CPU time and disk writes under their limits, does a starved relay stop repeating, and do the
+mirrors stay put? Each needs the 399 links of a real relay, and separate machines' disks and packet limits.
