@@ -119,3 +119,32 @@ relays on the machines with the least steal?
 
 **Question.** Do the small relays' fewer wake-ups and rarer images bring CPU time and disk writes under their limits, does a starved relay stop repeating, and do the
 mirrors stay put? Each needs the 399 links of a real relay, and separate machines' disks and packet limits.
+
+One run of `8cb0f091`, for 163 core-hours. **No invariant is violated:** all 39.8 million messages were saved and delivered, and all 15,146 moves completed. The latency criteria fail.
+
+| | `06e84f31` | `8cb0f091` | Required |
+|---|---|---|---|
+| Steady p50 / p99 above the network delay | 48 ms / 202 s | 91 ms / 52 s | 25 / 100 ms |
+| Whole run without relay 0: p50 / p90 / p99 | 52 ms / 400 ms / 5.1 s | 84 ms / 1.9 s / 19 s | |
+| CPU-µs; disk bytes for each exchange | 654; 8,967 | 645; 10,165 | 450; 7,000 |
+| Flow timeouts | | 468 | |
+| Mirror switches | 68 | 174 | 19 |
+| Machines' time: nodes; tunnel; interrupts; stolen; disk; idle | 33; 17; 5; 12; 4; 30% | 32; 17; 5; 11; 3; 32% | |
+| Seconds until the median, p90 and last shard had registered; audited | 377, 385, 406; 47, 54, 55 | 414, 421, 427; 62, 67, 69 | |
+
+| For each exchange, on relay | 0 | 1 to 3 | 4 to 15 | 16 to 49 | The other 350 |
+|---|---|---|---|---|---|
+| CPU-µs | 230 | 246 | 426 | 653 | 1,117 |
+| Commit groups | 0.007 | 0.02 | 0.08 | 0.18 | 0.41 |
+| Bytes of commits | 2,142 | 2,177 | 2,189 | 2,225 | 2,283 |
+| Bytes of images and copies | 3,818 | 2,931 | 2,868 | 1,900 | 399 |
+| Bytes written, with the copies held for others | 5,110 | 5,772 | 6,850 | 7,740 | 18,712 |
+
+## Why the last were last
+
+1. **The two largest relays waited for their commits, with idle cores.** Relay 1's machine had 3% stolen, and a commit's p50 was 166 ms. Relay 0 used 2.2 of 8 cores, and saved 8,400 of
+   about 14,000 messages/s. Images and copies were more than half of what both sent. The likely cause is a full uplink that delays packets without losing them, which the congestion signal does not see.
+2. **Relay 0 left its standalone mirror** at a store of 3.4 GB, for lack of room, and changed its mirrors five times in three minutes.
+3. **Repetitions after flow timeouts are gone.** Relay 0 repeated 8% of its transmissions, against 59%.
+4. **A small relay needs 41% fewer commit groups and only 8% less CPU time.** In a profile of one, the loop has 58%, the thread of the links and the mirror 28%, and the log 14%. Context switches
+   alone take 16%, which these virtual machines make expensive.
