@@ -31,6 +31,7 @@ time; [docs/](../docs/) describes the current one.
 
 - [Mirrors: checkpoints and restore](mirror-checkpoints.md)
 - [Mirror copy format 3: restore on demand](mirror-copy-format-3.md)
+- [Image mirrors](image-mirrors.md)
 - [Mirrors under load](mirror-load-tests.md)
 - [Partial parts instead of body files](mirror-partial-parts.md)
 - [Mirrors: what a start may replace](mirror-start.md)

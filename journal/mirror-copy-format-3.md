@@ -32,7 +32,7 @@ about equal lifetime. Its first page lists them, so an interrupted upload resume
 **No tree of hashes.** Files are immutable, so a page is bound to its index and to the hash of the pack's list of checksums. The label of the image names its packs. One page then authenticates by itself.
 
 **A crash discards the partial store.** A durable bitmap of pages would let a restore resume. But the start reads rows before it knows its mirrors, so it would have needed a second way
-to find them. A crash now costs the few seconds of a new restore, and the background copy starts again.
+to find them. That could lose commits, and was [reversed](image-mirrors.md#decisions).
 
 **A read of a missing page never fails.** An error would be taken for damage, and a move omits damaged rows. So a shutdown cannot cancel such a read, and exits after 5 s instead.
 
@@ -53,9 +53,9 @@ Without any one of its 8 conditions it has a counterexample. It does not model t
 - A data block's `seek` returns false unless it finds the exact key. The first reader took that for the end of the block, and a scan skipped rows. The store's test compares 2,000 scans with a model, and failed.
 - `mirror-restore-exceeds-volume` sent mail until the copy had 950 MiB. A copy no longer keeps the whole log, so that took twice as much mail, and its set-up failed in one of two runs. It now sends 950 MiB.
   That loosened it: the copy (677 MiB) fitted the volume (749 MiB), and the script ended before the restore. It now awaits the end, on a volume that is 105 MiB smaller.
-  It cannot assert that the copy is larger than the volume, because a new image shrinks the copy to about the store: more mail gave 872 MiB, and 702 a few seconds later.
+  It cannot assert that the copy is larger than the volume, because a new image shrinks the copy to about the store: more mail gave 872 MiB, and 702 a few seconds later. With the longer log of [image mirrors](image-mirrors.md), it has its first form again.
 - Missing pages counted as free space, so the replay and new messages could take their room, and the copy would then retry for ever. They are now subtracted, and deferred only if the image, the log and the reserve fit.
-- A start removes a partial store before it has asked a mirror, so commits made during the restore depend on their mirror alone. This is open. Keeping the files would double the space that a restart needs, and no start can open them without the bitmap of their pages.
+- A start removes a partial store before it has asked a mirror, so commits made during the restore depend on their mirror alone. This was fixed later. We had thought that keeping the files would double the space that a restart needs, and that no start could open them without the bitmap of their pages.
 - The first build read levels 0 and 1 before it served, so that a checkpoint could always be compacted, and we took those for small. After a bulk load they had 3.7 of 10.3 GB. Their merges now wait for the pages.
 
 ## Measurements
@@ -76,9 +76,9 @@ It still fails its criterion by 1.5 s: the fault ended after 3 s instead of 1. A
 **The price.** Images added 0.6 to 0.9 times the log's bytes (the log is taken as 2.2 KB), where parts had added at most a fifth. That bound needed a log of up to six times the store, which is what a restore had to replay, so both cannot hold.
 In `vireo-compare`, the mirror's thread on the bottleneck relay took 0.29 cores instead of 0.15 (one run); the source's CPU time was not measured by itself. Two ways to lower the bytes are untried: leave the bodies in the log, as the first design did, and send an image right after a compaction instead of before one.
 
-## A lost mirror: not solved
+## A lost mirror
 
-A relay still confirms nothing until a mirror has a whole image. That takes 3.5 s for 1.15 GB instead of 10 s, of which 0.5 s pass before the switch, and it still grows with the store.
+A relay still confirmed nothing until a mirror had a whole image. That took 3.5 s for 1.15 GB instead of 10 s, of which 0.5 s pass before the switch, and it still grows with the store.
 
 | Option | Pause | Price |
 |---|---|---|
@@ -87,4 +87,4 @@ A relay still confirms nothing until a mirror has a whole image. That takes 3.5 
 | `mirror.count = 2` on large relays | None; it exists | Twice the traffic, and a start after a crash needs both |
 | A second mirror that gets only images | The files since its last image | A place in the register for a mirror without a log |
 
-The last one keeps today's rule and adds no state to an account, and should be tried first.
+The last one keeps today's rule and adds no state to an account, and [was built](image-mirrors.md).

@@ -29,5 +29,5 @@ The check records what HTTP and WebSocket clients send and get while nodes fail,
 | With the write-back store, MAC tags and continuous relays | 50, seed 1 | None |
 | Also with mirror copy format 3, overlapped Raft syncs and the settings record | 24, seed 2 | No loss, repetition or reordering. Two scenarios failed, at a load average of about 350 on 32 cores. |
 
-- `takeover` delayed messages by 61 s, against a limit of 60. The export of 82 accounts took 33 s. With the same seed at a load average of 54, it took 18.5 s and the scenario passed. Why it takes that long is not known.
+- `takeover` delayed messages by 61 s, against a limit of 60. The export of 82 accounts took 33 s. With the same seed at a load average of 54, it took 18.5 s and the scenario passed. [Most of that](image-mirrors.md#a-takeover) was the delay before the takeover.
 - `damage` got no final read of one timeline. The relay's log shows that it met a flipped bit only then, and restored itself in 2.7 s, while the check retries for about 1.3 s. The calls were not kept, so that is inferred. A second run passed, but the flipped bits differ between runs.

@@ -10,6 +10,6 @@
 Such a relay opens its next segment before it lists any, so B deletes nothing while it stores a segment beyond the register's epoch.
 
 **Cost.** A later return to B needs a whole copy. The nodes of a group share a key, so one of them keeps a segment that it has shared with another until the relay drops it. After an abandoned switch to B,
-the deletion waits for the next segment.
+the deletion waits for the next segment, so the relay appends one after 10 s, on the same mirrors. A request to delete the unproposed segment would have raced with the other attempts that share its id.
 
 **Tests.** `mirrors::switching::replacement_deletes_its_segment_after_the_former_mirror_has_caught_up`. The mirror model fails without `Condition::KeepReleasedForLaterSegment`.

@@ -62,6 +62,36 @@ async fn restarted_mirror_gets_only_the_missed_commits_and_then_suffices_for_a_r
 }
 
 #[tokio::test]
+async fn former_mirror_deletes_its_copy_after_an_abandoned_switch() {
+    let federation = TestFederation::start_with(3, |spec| {
+        spec.cluster.directory_config_overrides = toml! { mirror_host.max_relay_count = 0 };
+        for relay in &mut spec.cluster.relays[1..] {
+            // The backfill to the replacement takes about 7 s.
+            relay.config_overrides = toml! {
+                mirror.enabled = false
+                mirror_host.max_bandwidth_mbit_s = 8
+            };
+        }
+    })
+    .await;
+    let (index, node) = (find_mirror(&federation).await, federation.get_node(0));
+    let mut messages = MessageLog::create(&federation).await;
+    for _ in 0..6 {
+        messages.save_messages(20, 60_000).await;
+    }
+    let pause = federation.inject_relay_fault(Fault::ProcessPause, index).await;
+    messages.save_messages(1, 20).await;
+    // The mirror returns during the backfill, opens the next segment, and fails the relay's test.
+    let fault = Fault::SlowDisk { sync_delay: Duration::from_millis(700) };
+    let _slow_disk = federation.inject_relay_fault(fault, index).await;
+    federation.remove_fault(pause).await.unwrap();
+    assert_ne!(find_mirror(&federation).await, index);
+    wait_until(async || list_block_files(federation.get_node(index)).is_empty()).await;
+    let log = std::fs::read_to_string(node.log_path()).unwrap();
+    assert!(log.contains("after an abandoned switch"), "{log}");
+}
+
+#[tokio::test]
 async fn replacement_deletes_its_segment_after_the_former_mirror_has_caught_up() {
     let federation = TestFederation::start_with(2, |spec| {
         spec.cluster.directory_voter_count = 1;

@@ -29,6 +29,8 @@ pub(crate) struct Supervisor<'a> {
     tasks: JoinSet<()>,
     /// Kept until it is proposed, so that abandoned switches leave one empty segment on a mirror.
     pub next_segment: Mutex<SegmentId>,
+    /// When a former mirror first opened a next segment. Unless that is proposed, it keeps its copy.
+    pub former_mirror_opened_at: Mutex<Option<Instant>>,
     /// The times of the last switches.
     pub switch_times: VecDeque<Instant>,
     /// Complete copies have replaced the segments before this epoch, even if the register still lists them.
@@ -82,6 +84,7 @@ impl MirrorSource {
             register: Arc::default(),
             tasks: JoinSet::new(),
             next_segment: Mutex::new(SegmentId(rand::random())),
+            former_mirror_opened_at: Mutex::default(),
             switch_times: VecDeque::new(),
             first_needed_epoch: 0,
             is_promoted: false,
@@ -225,6 +228,7 @@ impl Supervisor<'_> {
 
     fn start_segment(&mut self, register: MirrorRegister, mirrors: Vec<OpenMirror>) {
         let (source, mut links) = (self.source, Vec::new());
+        *self.former_mirror_opened_at.lock() = None;
         let previous_image_mirror = source.get_image_mirror();
         self.is_promoted = previous_image_mirror.as_ref().is_some_and(|previous| {
             mirrors.iter().any(|mirror| mirror.address == previous.address)

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use tokio::sync::Mutex;
 use tokio::time::{Instant, sleep, timeout, timeout_at};
-use vireo_protocol::mirror::{MAX_SEGMENT_COUNT, MirrorAddress, MirrorRefusal};
+use vireo_protocol::mirror::{MAX_SEGMENT_COUNT, MirrorAddress, MirrorRefusal, Segment};
 use vireo_reliability::Backoff;
 use vireo_transport::LINK_MONITOR;
 
@@ -35,6 +35,8 @@ pub(crate) enum SwitchReason {
     Missing,
     #[error("only a new segment lets a mirror delete overdue messages")]
     ExpiredLog,
+    #[error("only a new segment lets a former mirror delete its copy after an abandoned switch")]
+    Abandoned,
     #[error("a mirror is draining, or is on this machine")]
     Surplus,
     #[error("commits wait for a copy of which the image mirror has most")]
@@ -232,6 +234,9 @@ impl Supervisor<'_> {
             SwitchReason::ExpiredLog
         } else if (config.quorum..working_mirrors.len()).contains(&candidates.len()) {
             SwitchReason::Surplus
+        } else if self.has_abandoned_switch() {
+            candidates = working_mirrors.clone();
+            SwitchReason::Abandoned
         } else {
             let placement = self.source.placement.lock();
             SwitchReason::Outranked(placement.explain_selection(&working_mirrors, &candidates))
@@ -343,9 +348,31 @@ impl Supervisor<'_> {
         let id = *self.next_segment.lock();
         let open_mirrors = async {
             let result = self.source.open_mirrors(id, epoch, candidates, delay).await;
+            self.record_former_mirrors(result.as_deref().unwrap_or_default());
             Ok(result.map_err(|reason| self.source.set_wait_reason(reason)).ok())
         };
         Ok(tokio::try_join!(open_mirrors, self.check_register())?.0)
+    }
+
+    /// A mirror deletes nothing while it has a segment that may still be proposed.
+    fn has_abandoned_switch(&self) -> bool {
+        let opened_at = *self.former_mirror_opened_at.lock();
+        opened_at.is_some_and(|time| time.elapsed() > ABANDONED_SWITCH_TIMEOUT)
+            && self.source.list_links().iter().all(|link| link.state.lock().is_complete())
+            && !LINK_MONITOR.is_congested()
+    }
+
+    /// Notes whether any of the opened `mirrors` has data, and is not in the current segment.
+    fn record_former_mirrors(&self, mirrors: &[OpenMirror]) {
+        let register = self.register.lock().clone();
+        let current = register.segments.last().into_iter().flat_map(Segment::iterate_addresses);
+        let is_former = |OpenMirror { address, .. }: &OpenMirror| {
+            current.clone().all(|item| item != address)
+                && self.source.placement.lock().get_measurements(address).0.stored_bytes > 0
+        };
+        if mirrors.iter().any(is_former) {
+            self.former_mirror_opened_at.lock().get_or_insert_with(Instant::now);
+        }
     }
 
     /// Also ranks the others last, except a mirror that has restarted and still has its data.
@@ -402,6 +429,8 @@ pub(crate) const IMPROVEMENT_INTERVAL: Duration = Duration::from_millis(500);
 /// Between these limits, a former mirror is polled the more rarely the longer it has been away.
 const MIN_RETURN_INTERVAL: Duration = Duration::from_millis(200);
 const MAX_RETURN_INTERVAL: Duration = Duration::from_secs(10);
+/// Above the duration of a test of a mirror.
+const ABANDONED_SWITCH_TIMEOUT: Duration = Duration::from_secs(10);
 const REGISTER_INTERVAL: Duration = Duration::from_mins(1);
 const EXPECTED_SWITCH_COUNT: usize = 4;
 const MAX_COUNTED_SWITCH_COUNT: usize = 16;

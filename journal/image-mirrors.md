@@ -1,0 +1,66 @@
+# Image mirrors
+
+## The problem
+
+Three requirements conflicted.
+
+1. A restore replays a bounded log. So an [image](mirror-copy-format-3.md) followed each 256 MiB of commits.
+2. Checkpoints add at most a fifth to the commits' bytes. Images added 0.6 to 0.9.
+3. After the loss of the mirror's disk, saves pause for at most 2 s. They paused for the whole copy: 3.5 s at 1.15 GB.
+
+## Options
+
+An exchange logs about 2.2 KB, and stores a body of about 1.0 KB that outlives any bounded log. These figures are computed from that.
+
+| Option | Checkpoint bytes per byte of commits | Lost mirror |
+|---|---|---|
+| Another schedule on one mirror | At least 0.45, for the bodies. Small relays already sent nothing before 256 MiB, because a growing store is never a third of its log | Unsolved |
+| Images refer to the bodies in the mirror's log | 0.2 to 0.45, for the tables. The log stays as long as its bodies, and a page needs about eight records | Unsolved |
+| The same, and a second mirror with images | 0.8 to 1.3, because that mirror needs the bodies | Solved |
+| The same, and an account's rows are logged before its first commit on a new mirror | 0.2 to 0.45 | Solved, but a restore from such a copy gives each account a new incarnation |
+| `mirror.count = 2` | 2.2 to 2.8 | Solved, but a start after a crash needs both |
+| **One mirror gets the log and rare images, and another the frequent images** | At most 0.2 to the first, and 0.6 to 0.9 to the second | Solved |
+
+Only the last was built. The second transmission of each body, which the bounded replay costs anyway, becomes the second copy that the third requirement needs. **The sum of a large relay's bytes did not fall.**
+The fifth holds for the mirror of the commits, and for all bytes of a store under 256 MiB. Only the fourth option could lower the sum, and it changes what a restore promises.
+
+The fifth does not cover the first copy, a mirror without room for seven times the store, or the image after each purge, which comes every three days.
+
+## Decisions
+
+**The register lists it with a reserved boot id.** A new field would have needed new forms for the directory's rows and for ae6e30d. In memory it is a field of its own, so no rule of quorums or seals sees it.
+An unregistered next segment was rejected: a restore could not find it.
+
+**The two mirrors exchange roles.** A failed mirror stays listed as the image mirror, and its replacement trims no log for a minute. Otherwise each restart of a mirror would cost a whole copy, because the replacement is complete within a second.
+
+**A relay serves during a restore only if there are two copies.** With one, the loss of that mirror's disk lost the commits of the restore, although they were on the relay's disk. A store without an image mirror is read whole first,
+with up to 1.25 GiB of log.
+
+**A restart continues the restore.** The marker lists the files that are not complete and durable. No bitmap of pages is needed, because a page may be written twice. The start finds the files by their content ids before it reads a row.
+
+**The replay decides which pages it needs.** The size of the log since the image is no longer known from the mirror's listing, so the store asks for the first levels, or for all pages, once the replayed bytes call for that.
+
+**Commits do not wait for the promoted mirror** while the old one is only silent. That would close the last window of [known issues](../docs/known-issues.md) for large relays, but a dead mirror must be replaced within 1 s.
+
+## What the model found
+
+`testing/simulator/tests/image_mirror.rs` has 347,038 states. With two images it has 7,803,056, and takes five minutes; that was run once. Each of its seven conditions has a counterexample.
+
+Two of them were missing from the first build. If both mirrors had an image of the last commit, a restore could read the one that also took the next commits, and that mirror's loss left neither a complete copy nor a complete store.
+A switch to the image mirror during a restore did the same.
+
+## Measurements
+
+One run each at `bba0f23c`, on a 32-core machine. [The results](../docs/performance/mirrors.md#backfill-and-restore) has the later ones.
+
+| Workload | Result |
+|---|---|
+| `lost_mirror_disk.toml` | The image mirror was complete within 1.0 s of the kill. No delivery took over 475 ms. The relay then returned to its erased standalone mirror, with a whole copy and no pause |
+| `failures_at_peak.toml` | Commits 2,017 MB; images 43 MB to the first mirror, and 1,535 MB to the second. 99% resumed 11.5 s after the failure, which **fails**; the host withheld 14% of the CPU time |
+
+## A takeover
+
+It still reads a whole copy, now the newest image and a short log, before it moves an account. Serving from a stranger's files needs decoders of our own for indexes and filters.
+
+The export of 82 accounts that seemed to take 18.5 s ([remaining losses](remaining-losses.md)) included the scenario's `takeover_delay` of 12 s. In a repetition with 17.9 s, the export took 3.6 s: 0.3 s for the restore, and the rest at
+about the minimum rate of 20 accounts a second, to which a busy exporter falls.
