@@ -81,11 +81,18 @@ async fn former_mirror_deletes_its_copy_after_an_abandoned_switch() {
     }
     let pause = federation.inject_relay_fault(Fault::ProcessPause, index).await;
     messages.save_messages(1, 20).await;
-    // The mirror returns during the backfill, opens the next segment, and fails the relay's test.
-    let fault = Fault::SlowDisk { sync_delay: Duration::from_millis(700) };
-    let _slow_disk = federation.inject_relay_fault(fault, index).await;
+    messages.save_messages(50, 60_000).await;
+    let sum_stored_bytes = || -> u64 {
+        let paths = list_block_files(federation.get_node(index));
+        paths.iter().filter_map(|path| Some(path.metadata().ok()?.len())).sum()
+    };
+    let previous_bytes = sum_stored_bytes();
+    // The mirror returns during the backfill, and fails during its catch-up.
     federation.remove_fault(pause).await.unwrap();
+    wait_until(async || sum_stored_bytes() > previous_bytes + 200_000).await;
+    let outage = federation.inject_relay_fault(Fault::ProcessKill, index).await;
     assert_ne!(find_mirror(&federation).await, index);
+    federation.remove_fault(outage).await.unwrap();
     wait_until(async || list_block_files(federation.get_node(index)).is_empty()).await;
     let log = std::fs::read_to_string(node.log_path()).unwrap();
     assert!(log.contains("after an abandoned switch"), "{log}");

@@ -61,6 +61,8 @@ pub(crate) struct LinkState {
     /// Whether only a new segment lets the mirror delete messages that are overdue for removal.
     pub has_expired_log: bool,
     pub slow_time: SlowTime,
+    /// Whether it has answered an append on the present connection.
+    pub has_answered: bool,
     /// Whether the connection has just been lost, and the first new dial is still open.
     pub is_redialing: bool,
     /// `None` while the mirror's room is unknown.
@@ -111,7 +113,10 @@ impl MirrorSource {
                 }
                 Err(error) => Err(error),
             };
-            failure_count = if link.state.lock().problem.is_some() { failure_count + 1 } else { 0 };
+            // A mirror that fails at each write still reports the progress of the frame before it.
+            let has_answered = std::mem::take(&mut link.state.lock().has_answered);
+            let was_working = has_answered && link.state.lock().problem.is_none();
+            failure_count = if was_working { 0 } else { failure_count + 1 };
             let error = match result {
                 Ok(replacement) => {
                     connection = Ok(replacement);
@@ -258,7 +263,7 @@ impl Exchange<'_> {
                 .lock()
                 .record_latency(end, latency.saturating_sub(self.round_trip));
         }
-        state.synced_sequence = sequence;
+        (state.synced_sequence, state.has_answered) = (sequence, true);
     }
 
     /// Bytes that arrive end a suspicion of silence, but do not excuse an old backlog.
