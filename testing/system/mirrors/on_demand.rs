@@ -29,6 +29,8 @@ async fn relay_serves_during_its_restore_and_loses_nothing_to_further_faults() {
         assert!(status.restore_total_bytes >= 30_000_000 && status.missing_bytes > 0, "{status:?}");
     }
     assert!(node.fetch_metrics().await.unwrap().sum("vireo_mirror_missing_bytes") > 0.0);
+    let readiness = node.fetch_readiness().await.unwrap();
+    assert!(readiness.contains("the restore is incomplete"), "{readiness}");
     let backup = federation.root_directory().join("backup");
     node.run_admin_command(&["backup", backup.to_str().unwrap()]).await.unwrap_err();
 

@@ -191,7 +191,12 @@ impl Node {
 
     /// Returns whether the node reports that it is ready.
     pub async fn is_ready(&self) -> bool {
-        fetch_text(&self.readiness_url).await.is_ok()
+        self.fetch_readiness().await.is_ok()
+    }
+
+    /// Returns the body of a successful answer of `/readyz`.
+    pub async fn fetch_readiness(&self) -> Result<String> {
+        fetch_text(&self.readiness_url).await
     }
 
     /// Waits until the node is ready. Fails with the end of its log if it exits or `timeout` passes.
