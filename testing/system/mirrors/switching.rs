@@ -66,7 +66,7 @@ async fn former_mirror_deletes_its_copy_after_an_abandoned_switch() {
     let federation = TestFederation::start_with(3, |spec| {
         spec.cluster.directory_config_overrides = toml! { mirror_host.max_relay_count = 0 };
         for relay in &mut spec.cluster.relays[1..] {
-            // The backfill to the replacement takes about 7 s.
+            // The backfill to the replacement takes about 9 s.
             relay.config_overrides = toml! {
                 mirror.enabled = false
                 mirror_host.max_bandwidth_mbit_s = 8
@@ -76,12 +76,12 @@ async fn former_mirror_deletes_its_copy_after_an_abandoned_switch() {
     .await;
     let (index, node) = (find_mirror(&federation).await, federation.get_node(0));
     let mut messages = MessageLog::create(&federation).await;
-    for _ in 0..6 {
+    for _ in 0..3 {
         messages.save_messages(20, 60_000).await;
     }
     let pause = federation.inject_relay_fault(Fault::ProcessPause, index).await;
     messages.save_messages(1, 20).await;
-    messages.save_messages(50, 60_000).await;
+    messages.save_messages(90, 60_000).await;
     let sum_stored_bytes = || -> u64 {
         let paths = list_block_files(federation.get_node(index));
         paths.iter().filter_map(|path| Some(path.metadata().ok()?.len())).sum()
@@ -89,7 +89,7 @@ async fn former_mirror_deletes_its_copy_after_an_abandoned_switch() {
     let previous_bytes = sum_stored_bytes();
     // The mirror returns during the backfill, and fails during its catch-up.
     federation.remove_fault(pause).await.unwrap();
-    wait_until(async || sum_stored_bytes() > previous_bytes + 200_000).await;
+    wait_until(async || sum_stored_bytes() > previous_bytes + 2_500_000).await;
     let outage = federation.inject_relay_fault(Fault::ProcessKill, index).await;
     assert_ne!(find_mirror(&federation).await, index);
     federation.remove_fault(outage).await.unwrap();
