@@ -147,6 +147,27 @@ async fn mistakes_of_the_operator_get_an_error_or_have_no_effect() {
 }
 
 #[tokio::test]
+async fn machine_whose_agent_cannot_write_is_replaced() {
+    let spec = FleetSpec {
+        cell_count: 1,
+        config_overrides: toml::toml! { replacement_delay = "1s" },
+        ..FleetSpec::new(4)
+    };
+    let federation = start_federation(Some(spec)).await;
+    let fleet = federation.cluster().fleet().unwrap();
+    let mut expected = count_nodes(&fleet.wait_until_settled().await.unwrap());
+    let index = expected.iter().position(|&count| count == Some(1)).unwrap();
+    // Permissions would not stop a test that runs as root.
+    let directory = fleet.get_machine_directory(index);
+    fs::rename(directory.join("nodes"), directory.join("unmounted")).unwrap();
+    expected.fill(Some(1));
+    expected[index] = None;
+    assert_eq!(count_nodes(&fleet.wait_until_settled().await.unwrap()), expected);
+    let doctor = run_fleet_command(fleet, &["doctor"]).await;
+    assert!(format!("{doctor:?}").contains("the agent cannot write to"), "{doctor:?}");
+}
+
+#[tokio::test]
 async fn new_binary_restarts_every_node() {
     let federation = TestFederation::start_with(0, |spec| {
         (spec.network, spec.preload, spec.cluster.directory_voter_count) = (None, false, 1);

@@ -157,3 +157,49 @@ const _: () = assert!(
 );
 /// Above the 80 s that a batch of large accounts may take to hop.
 pub(crate) const CALL_TIMEOUT: Duration = Duration::from_secs(100);
+
+#[cfg(test)]
+mod tests {
+    use vireo_protocol::MachineId;
+
+    use super::*;
+
+    fn extend_plan(plan: &Plan, settings: &[u8]) -> Plan {
+        let mut plan = plan.clone();
+        plan.update_revision(settings);
+        plan
+    }
+
+    #[test]
+    fn only_a_diverged_minority_that_is_no_later_is_overridden() {
+        let mut base = Plan::default();
+        for index in 0..3 {
+            let (id, host) = (MachineId([index; 32]), index.to_string());
+            base.add_machine(Machine { id, host, port: 1, domain: None, is_removed: false })
+                .unwrap();
+        }
+        base.update_revision(b"base");
+        let (own, diverged) = (extend_plan(&base, b"own"), extend_plan(&base, b"diverged"));
+        let later = extend_plan(&diverged, b"later");
+        let create_report = |plan: Option<&Plan>| {
+            Ok(MachineReport {
+                version: String::new(),
+                revision: plan.context("unreachable")?.get_revision(),
+                controller: None,
+                ticket: None,
+                entry_error: None,
+                node_error: None,
+                nodes: Vec::new(),
+            })
+        };
+        for (plans, expected) in [
+            ([Some(&own), Some(&base), Some(&diverged)], true),
+            ([Some(&own), None, Some(&diverged)], false),
+            ([Some(&own), Some(&diverged), Some(&diverged)], false),
+            ([Some(&own), Some(&own), Some(&later)], false),
+        ] {
+            let survey = Survey(plans.map(create_report).into());
+            assert_eq!(survey.check_revisions(&own.machines, &own).is_ok(), expected);
+        }
+    }
+}
