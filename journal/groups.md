@@ -154,7 +154,9 @@ Each of six rules for keys was disabled in turn, and failed exactly one test of 
 addition, giving out only the run's own chain, advancing after each message, and binding a chain to its group.
 
 The creation cost 35 MB, because each invitation had all records, and a shared body at most 16 KiB. Accounts that get the same notice now share its ciphertext, with a wrapped key in each part.
-The limit protected the home, which hashes the body for each copy, so it became one of body × copies. A further change costs an ordinary envelope for each member, and `list_conversations` passes the last 30 days' deliveries to each member.
+The limit protected the home, which hashes the body for each copy, so it became one of body × copies. The creation now takes 652 KB, and a message of 16 KiB 95 KB.
+`vireo send` uploaded 90 KB, because it polled each member's outcome; with one request for a range of keys it is 68,191 bytes. New keys still cost an Olm message for each device, and their time was not improved.
+`list_conversations` passes the last 30 days' deliveries to each member.
 
 The seeded device scenarios found one fault in their first run: a message that crossed its sender's removal was an `Unreadable` entry, which promises a later result. It is now `GroupMessageRefused`.
 

@@ -1,18 +1,28 @@
 # The losses that remain, by the faults that they need
 
-**Aim.** No known loss with default settings and fewer than two independent faults, and at most 10 others. **It is missed:** six are of the first kind, and 18 of the second.
-The [settings record](settings-record.md) removed four and added one, and a search for another profile's approval removed one.
+**Aim.** No known loss with default settings and fewer than two independent faults, at most 10 others, and less recovery code in the library than at ae6e30d. **All three are missed.**
 
-The options below were examined by reading. None was built, so none counts as a failed attempt.
+| Fewer than two faults | Result |
+|---|---|
+| A sent copy does not fit its timeline | Its outcome is `timeline_full`, no longer `delivered`. It is still discarded: stopping the sender would block a notifier with an idle second device; see [early copies](early-copies.md). |
+| A device of ae6e30d repeats a lifted block | Fixed with [reports](settings-record.md) of the blocks that no upgraded device has made. |
+| An outbox is restored after a year | Fixed: a reader keeps 8 bytes of each message's id for ever. A rule by the outbox's age would also have failed the messages of a device that was only switched off. |
+| A restored profile repeats a forgotten idempotency key | Fixed where the restore is detected, now also with several devices: a keyed message of such a profile fails as `unknown`, for ever. A recovery, or a home of ae6e30d, hides the restore. |
+| A dishonest former home skips a message | **Not fixed.** The new home's first request gets the true answer unless the later entry is trimmed. With the default retention, that also needs an outage of 24 hours, or a timeline that cycles through its quota. |
+| SQL's `ATTACH` on macOS and 32-bit Linux | **Not fixed.** `ATTACH` raises no audit event, and comparing the log's inode before each write leaves a race. Description locks remove the cause, but no such machine was available to test them. |
 
-| Fewer than two faults | Option | Why it is not built |
-|---|---|---|
-| A sent copy does not fit its timeline | Stop the sender | A notifier with an idle second device would block; see [early copies](early-copies.md). The gap is reported and usually filled. |
-| A dishonest former home skips a message | Keep the index row for the delivery window | A row for each message, long after its entry is trimmed. It needs a measurement on the store. |
-| A restored profile repeats a forgotten idempotency key | Treat each keyed message of a restored profile as a repetition | A restored bot would never see `expired` again, and an undetected restore keeps the bug. |
-| An outbox is restored after a year | Report a row as `unknown` if both its queue time and the profile's last contact are 300 days old | The best candidate: it needs no detection. A device that was only switched off would then report those messages too. |
-| A device of ae6e30d repeats a lifted block | Keep sending it reports | No device can tell that another is old, so every new home would again learn the lifted blocks. It ends with the upgrade. |
-| SQL's `ATTACH` on macOS and 32-bit Linux | | Not examined. |
+These options for the skipped message were examined on paper, and none was built:
+
+| Option | Objection |
+|---|---|
+| Keep each index row for the delivery window | About 100 bytes a message, for seven times the retention and outside every quota |
+| A count or a sum of the delivered keys in the flow's record | It shows that one is missing, but not which, and has no form in version 3 |
+| The device signs `previous_key` | The home chooses it: it changes when an earlier message is refused or expires |
+| At a trim, keep the row if the sender has moved | A lookup for each flow of each trim |
+| Answer `unknown` without a row | Also after an honest move, which today keeps every outcome |
+
+**The code** for recoveries, archives, settings and restores has 3,322 lines without tests, against 2,918 at ae6e30d. The check of each recipient's flow (about 90 lines) looks redundant
+beside that of the account's highest key, but a home of ae6e30d has no such key. It and the reports for old devices (136 lines) can go with that release, which is not enough.
 
 **A restored profile as a new device** was proposed for the states that restores add. It does not remove them. A restore is not always detectable ([session repair](session-repair.md)), so the
 present rules stay for the other cases. A device without the account key cannot add itself. Message ids of idempotency keys derive from the device's key, so a new device turns each repetition into a

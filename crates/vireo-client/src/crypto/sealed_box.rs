@@ -12,11 +12,8 @@ use crate::payload::group::SealedBox;
 
 /// The result does not authenticate its sender, who must sign it.
 pub(crate) fn seal_box(devices: &[Device], associated_data: &[u8], plaintext: &[u8]) -> SealedBox {
-    let keys = BoxKeys::generate();
-    SealedBox {
-        ciphertext: keys.encrypt_content(associated_data, plaintext),
-        ..keys.create_empty_box(devices)
-    }
+    let (keys, ciphertext) = BoxKeys::encrypt_content(associated_data, plaintext);
+    SealedBox { ciphertext, ..keys.create_empty_box(devices) }
 }
 
 /// The keys of one plaintext, which may be for several accounts.
@@ -27,15 +24,12 @@ pub(super) struct BoxKeys {
 }
 
 impl BoxKeys {
-    pub fn generate() -> Self {
-        let secret = Curve25519SecretKey::new();
+    /// Encrypts `plaintext` under new keys.
+    pub fn encrypt_content(associated_data: &[u8], plaintext: &[u8]) -> (Self, Blob) {
+        let (secret, content_key) = (Curve25519SecretKey::new(), rand::random());
         let public_key = EncryptionKey(Curve25519PublicKey::from(&secret).to_bytes());
-        Self { secret, public_key, content_key: rand::random() }
-    }
-
-    /// Must be called only once.
-    pub fn encrypt_content(&self, associated_data: &[u8], plaintext: &[u8]) -> Blob {
-        encrypt_once(&self.content_key, associated_data, plaintext).into()
+        let ciphertext = encrypt_once(&content_key, associated_data, plaintext);
+        (Self { secret, public_key, content_key }, ciphertext.into())
     }
 
     /// Returns a box for `devices` that lacks its ciphertext.

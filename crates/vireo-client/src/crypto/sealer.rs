@@ -343,10 +343,9 @@ impl<'a> Sealer<'a> {
         is_silent: bool,
     ) -> Result<Vec<MessageKey>> {
         let sender = Peer { account: self.sender.account, device: self.sender.device_key.to_id() };
-        let keys = BoxKeys::generate();
-        self.add_extension(Extension::GroupNotice(
-            keys.encrypt_content(&encode_notice_context(sender), plaintext),
-        ));
+        let (keys, ciphertext) =
+            BoxKeys::encrypt_content(&encode_notice_context(sender), plaintext);
+        self.add_extension(Extension::GroupNotice(ciphertext));
         let content = encode(&Notice::EMPTY).into();
         let mut body = self.take_body(Purpose::Notice.into(), rand::random(), content, is_silent);
         let mut ciphertexts = Vec::new();
