@@ -129,12 +129,18 @@ async fn assert_foreign_approval_is_reported(is_repeated_without_key: bool) {
     let tablet = link_device(&federation, &phone, "tablet", true).await;
     let code = request_link(&federation, &phone, "laptop").await.code().clone();
     apply_timeout(phone.approve_link(&code, true)).await.unwrap();
+    // A profile that learns of the recovery only after the second code keeps its record of the first approval.
+    let phone = (!is_repeated_without_key).then_some(phone);
     apply_timeout(tablet.recover_at(&federation.get_relay(1).url, None, &drop)).await.unwrap();
     let request = request_link(&federation, &tablet, "laptop").await;
     let code = request.code().clone();
     apply_timeout(tablet.approve_link(&code, false)).await.unwrap();
     apply_timeout(request.wait_for_approval()).await.unwrap();
 
+    let phone = match phone {
+        Some(phone) => phone,
+        None => federation.open_client("phone").await,
+    };
     if is_repeated_without_key {
         drop(apply_timeout(phone.approve_link(&code, false)).await);
     }
