@@ -7,7 +7,7 @@
 | A sent copy does not fit its timeline | Its outcome is `timeline_full`, no longer `delivered`. It is still discarded: stopping the sender would block a notifier with an idle second device; see [early copies](early-copies.md). |
 | A device of ae6e30d repeats a lifted block | Fixed with [reports](settings-record.md) of the blocks that no upgraded device has made. |
 | An outbox is restored after a year | Fixed: a reader keeps 8 bytes of each message's id for ever. A rule by the outbox's age would also have failed the messages of a device that was only switched off. |
-| A restored profile repeats a forgotten idempotency key | Fixed where the restore is detected, now also with several devices: a keyed message of such a profile fails as `unknown`, for ever. A recovery, or a home of ae6e30d, hides the restore. |
+| A restored profile repeats a forgotten idempotency key | Fixed where the restore is detected, now also with several devices: a keyed message of such a profile fails as `unknown`, for ever. **It remains** after a recovery, at a home of ae6e30d, and for a device beside others that has read nothing since a backup older than the delivery window. |
 | A dishonest former home skips a message | **Not fixed.** The new home's first request gets the true answer unless the later entry is trimmed. With the default retention, that also needs an outage of 24 hours, or a timeline that cycles through its quota. |
 | SQL's `ATTACH` on macOS and 32-bit Linux | **Not fixed.** `ATTACH` raises no audit event, and comparing the log's inode before each write leaves a race. Description locks remove the cause, but no such machine was available to test them. |
 

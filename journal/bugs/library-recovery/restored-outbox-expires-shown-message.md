@@ -12,9 +12,9 @@ queued messages with an idempotency key. Other devices ask for the last key of e
 **Cost.** With several devices, an inherited message waits for one more round trip, or two if it needs a prekey.
 
 **Remains.** A later repetition of a forgotten idempotency key looks like a new message. The home never sees that key and the recipient refuses
-every envelope, so only making all keyed failures `unknown` after a restore would close this. The same holds for a restore that the home cannot reveal: one to before
-a recovery, or with several devices one that is older than the delivery window.
+every envelope, so all keyed failures are `unknown` after a detected restore. The bug remains for a restore that the home cannot reveal: one to before
+a recovery, or with several devices one that is older than the delivery window, if the device has read nothing since.
 
-**Test.** `client::outcomes::failure_of_an_inherited_message_is_unknown_only_after_a_restore`. `repetition_of_a_forgotten_idempotency_key_is_not_expired` is expected to fail.
+**Test.** `client::outcomes::failure_of_an_inherited_message_is_unknown_only_after_a_restore`. `repetition_of_a_forgotten_idempotency_key_is_not_expired` passes, and its variant `_after_a_recovery` is expected to fail.
 
 Status: tried and not fixed

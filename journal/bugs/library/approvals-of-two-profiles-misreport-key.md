@@ -6,8 +6,6 @@
 
 **Cause.** A profile records only its own approvals.
 
-**Not built.** It could read the new timeline for another approval of the device, and then fail as it does for any device that another profile has approved.
+**Fix.** It reads the new timeline for another approval of the device, and then fails as it does for any device that another profile has approved. A repetition without the key records that too.
 
-**Test.** `client::approvals::approval_fails_if_another_profile_has_approved_without_the_key_after_a_recovery` is expected to fail.
-
-Status: not reached
+**Test.** `client::approvals::approval_fails_if_another_profile_has_approved_without_the_key_after_a_recovery`.

@@ -1,4 +1,4 @@
-# A sent copy that does not fit its timeline is `unknown` (open)
+# A sent copy that does not fit its timeline was `unknown`
 
 **Found by** the author (a model) of the list of promises.
 
@@ -9,8 +9,6 @@
 **Attempt.** I removed the discard. The expected failure then passed, but in the simulator two further copies filled the timeline, and the next stayed `pending`.
 So would the flow's device notices and, beyond the reserve, other senders' messages. That stops an account that only sends, so I undid it.
 
-Reporting the copy as expired was [rejected](discarded-copy-counts-as-delivered.md): no existing reason is true, and released clients cannot decode a new one.
+**Fix.** The copy is still discarded, but expires with the new reason `timeline_full`. That was first [rejected](discarded-copy-counts-as-delivered.md), because released clients cannot decode it; protocol version 3 still gets `unknown`.
 
-**Test.** `sent_copy_without_space_is_delivered_or_expired` in the simulator, expected to fail.
-
-Status: tried and not fixed
+**Test.** `sent_copy_without_space_is_delivered_or_expired` in the simulator.
