@@ -19,3 +19,13 @@ so a build from before this change must not open a quarantined store.
 
 The costs: quarantined rows and all tombstones keep their space, reads visit more runs, and whole levels are merged at a time.
 None was measured, since the state is meant to last until the drain ends.
+
+## A damaged leader's snapshot
+
+A snapshot is a copy of files, so one damaged byte failed every attempt. A leader then passes leadership to an intact voter, but a single node that grew to a group had none, and could never get a second copy.
+
+| Option | Result |
+|---|---|
+| Fall back to rows | A damaged row can be neither read nor omitted, because it would then look absent or old |
+| Always copy the damaged files | While the only intact voter is down, the others would commit without it, and a snapshot would later replace its rows |
+| **Copy them once every other voter is damaged or needs a snapshot itself** | Chosen. The same reads fail in the copy. A file that cannot be read at all still fails the snapshot |

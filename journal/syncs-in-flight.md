@@ -65,3 +65,7 @@ The second row gained nothing: the group after a large one has only 4 ms of comm
 
 One run of `limits/slow_syncs.toml` at `e8bda796`, with 0.8% CPU steal, failed without a violation. p50 at low load was 31.5 ms (limit 35), and p99 at 8,000 messages/s 103.6 ms (limit 100).
 The worst second of the first five already had a p99 of 86 ms, so load explains little of the tail.
+
+The rest of the tail came from new files, going by the code. A log started a segment with three syncs in turn: those in flight, the directory, and the record. At 8,000 messages/s that happens
+twice a second. A mirror blocked its thread for a new file's first write, its directory and the journal. Both now sync the directory beside the first write, which saves the log one sync and the mirror up to two.
+The gain was not measured by itself.
