@@ -9,6 +9,7 @@ time; [docs/](../docs/) describes the current one.
 - [What the fixes after 1b487a5 cost](cost-of-fixes.md)
 - [Where a message's time goes](data-plane.md)
 - [Where the time goes at full size (ae6e30d)](full-size.md)
+- [Profile-guided optimization](profile-guided-optimization.md)
 - [The large relay's bottleneck](large-relay.md)
 - [Whole builds against earlier releases](release-comparisons.md)
 - [Runs on many machines](scale.md)

@@ -74,5 +74,29 @@ Two limits remain, and twice the rate of `ae6e30d` needs both to move:
 
 The kernel has 35% and `memmove` 9%. No other function has over 3.3%, and the hottest instructions are loads that miss the cache: a tick moves more than the 512 KiB of a core's L2.
 Boxing deliveries would shrink an input only from 544 to 376 bytes, and was not built.
-Not tried: profile-guided optimization, whose stored profile would become stale with any change of a dependency; transmitting within the submit's handler (about 3%); and
-computing a message's digest once instead of twice (1%).
+
+## From 1.6 to 1.9 times
+
+`/proc/stat` showed the four cores of the senders' relay idle for 50 to 60% of one core, while its loops waited in run queues for just as long: the kernel left two loops on one core.
+Real-time priority for the log and mirror threads, as an upper bound, cut a commit from 5.0 to 2.8 ms, but left 45% idle. The driver on other cores gained nothing. At most 48 sockets
+in a tick lost a fifth, with twice the idle time.
+
+| Change | Its own gain |
+|---|---|
+| Saturated loops keep to their own cores | Idle time fell from 60 to 34% of a core; 52,700 to 55,800 messages/s. One pair, whose first run also lacked the slices |
+| Also a quarter of the wait for a tick, and groups from 64 KiB | Idle 25%, and 58,600 messages/s, in one run. It was built with 128 KiB, because the smaller groups cost the other threads a seventh more |
+| Slices of 100 µs for the threads of a commit | Their time in run queues fell by about a quarter. No gain of the rate is shown |
+| Transmitting within the submit: 10 row writes instead of 11, and one section less in the log | Expected 3%. The runs with and without it had too much CPU steal to show that |
+| One digest instead of two | 1.2% of the profile; not measured otherwise |
+| No reference count in each undo record | Not measured |
+| All of these, with the other changes up to `e687445b` | 1.63 to 1.86 times `ae6e30d`, from 1.46 to 1.74 on another machine |
+| Also [profile-guided optimization](profile-guided-optimization.md) | 1.80 to 1.99 times |
+
+The first version of the transmission ran before the submit's reply. A message that expired at once was then reported as `Expired` and afterwards as `Pending`, which the simulator and three model checks found.
+
+The senders' relay now needs 46 to 51 µs, is 93% busy, and a sender's cycle takes 13 to 15 ms, of which 7 to 9 are in the relay. Before these changes, its largest items were the kernel's send to a device (17%),
+the mirror's host and link (13%), and the memtable (7%). About twenty copies of each body make up most of `memmove`, and none has over 0.8%.
+Not built: outbox rows that never enter the memtable, which a checkpoint would have to collect from each writer; and a TLS record layer without rustls's copies.
+
+In one run of that build, `limits/active_group.toml` had a p99 of 109 ms at 20 messages/s, down from 139, but 282 ms at 5, up from 103. The median second of that interval had 73 ms, so a few of its
+60 messages decide the result. The cause is unknown; a relay's first lookups of 999 routes would fit.

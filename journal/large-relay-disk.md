@@ -36,10 +36,22 @@ at up to 10 ms a write. A commit then takes 46 ms at the median and 683 at p99, 
 
 Three nodes of 2 cores held 20,000 messages/s before the images, in one run without steal, and 17,000 to 18,000 after. Raft takes 14 of the leader's 95 µs for each exchange, and the event loops 70.
 
+## The disk is one queue
+
+A third run, of 70 s with 24% CPU steal, was overloaded from its first second, although up to 64 MiB could be unconfirmed. The device was busy 95 to 100% of the time, and the cores were idle or waited for it for a third.
+
+| The virtual disk | |
+|---|---|
+| Alone: new files; overwrites; discards | 1,500; 1,900; 6,400 MB/s. A synced write waited up to 22 ms behind the discards |
+| In the run, by 10 s | 345 to 846 MB/s in 3,600 to 17,000 writes a second, and 70 to 480 MB/s of discards |
+| Needed: 90,000 exchanges a second of 8,184 bytes | 740 MB/s |
+
+So the load needs nearly all of the best rate that the disk has shown for this mix, and each commit queues behind the checkpoints of 17 relays. A p99 of 100 ms needs far fewer bytes, or a disk for each relay.
+A run without the disk, which would show whether anything else limits the relay, has not been made.
+
 ## Not built
 
 | Option | Why |
 |---|---|
 | Body files, with each body written once on the relay | Saves about 900 of the 6,800 bytes for each exchange (computed), and changes the files that [images](mirror-copy-format-3.md) copy |
 | 16 or 32 runs in level 0 of `timelines` | Saves 150 to 300 bytes (computed). After a restart those runs have no filters, so each read visits all |
-| Profile-guided optimization | Not measured. The relay is not bound by its CPU here, and a plain `cargo build` cannot name a stored profile for its dependencies |

@@ -68,4 +68,4 @@ The worst second of the first five already had a p99 of 86 ms, so load explains 
 
 The rest of the tail came from new files, going by the code. A log started a segment with three syncs in turn: those in flight, the directory, and the record. At 8,000 messages/s that happens
 twice a second. A mirror blocked its thread for a new file's first write, its directory and the journal. Both now sync the directory beside the first write, which saves the log one sync and the mirror up to two.
-The gain was not measured by itself.
+The gain was not measured by itself. With all other changes up to `e687445b`, and profile-guided optimization, one run passed: p50 32.3 ms, and p99 63.7 ms at 8,000 messages/s.
