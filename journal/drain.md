@@ -112,3 +112,9 @@ The price: up to 4,096 accounts of a partition, instead of 256, can be fenced wh
 A run that destroyed the relay with most accounts left reported 846 violations of invariant 6, at relays that the policies allowed. The audit gives a
 relay up after one timeout, and reads devices in random order. The checker took an account's new home from its first device alone, so one that was
 read only on another device had "no move". A test of the checker reproduces that report. The run above ended likewise, with 452 accounts on the destroyed relay, and had no violation of invariant 6.
+
+### Why it had no verdict
+
+On a quiet machine the drain ends after 26 s of its 30, at 2,040 accounts a second from the seventh second on, and bystanders have a p99 of 211 ms. So the inference above was wrong: no account stays behind.
+The audit failed instead. It read 130 devices a second, and some not within 120 s. A shard's 768 sessions share one connection to the directory, with 32 requests in flight, and each needed two at a round trip of up to 280 ms.
+They timed out in that queue and were repeated. Any process with many sessions would do the same when their home disappears, so the library now merges their lookups, and refreshes a descriptor once for all.

@@ -30,3 +30,21 @@ An overloaded run with a delivery window of 30 s reported seven refused messages
 `key_too_old` can follow a save: the answer was lost, and the retry came after the key's collection. The API defines that code as an unknown outcome, so the
 checker was wrong to call it definite. It still counts the send as failed, and as a wrong answer if the refusal comes within the window. That run's
 history was not kept, so this rests on the rules and on the codes of its examples.
+
+## Goodput in a burst
+
+A one-core relay with 5,000 sending devices keeps up with 15,000 messages/s, and not with 17,000. One run each on a quiet machine, beside other workloads on the same disk:
+
+| Offered for 20 s | Mean goodput until the backlog's end | Lowest | p99 after it | Peak MiB |
+|---|---|---|---|---|
+| 46,000/s, at `2f54037d` | 16,600/s | 11,600/s for 3 s | 24 ms in the next 3 s | 267 |
+| 131,000/s | 20,200/s | 12,600/s for 5 s | 29 ms in the next 5 s | 339 |
+
+Goodput exceeds the capacity because a device with a backlog sends several submits in one packet. The dips are not caused by the overload: offered 13,000 to 15,000/s, the same relay saved 11,000/s for 3 s.
+They are probably checkpoints and compactions, which had up to 16% of the core in a profile.
+
+## Faults in a burst
+
+`overload/faults_in_a_burst.toml` gives a one-core relay 12,000 messages/s each way for 30 s, syncs of 20 ms and a link of 50 Mbit/s. It is killed, its mirror loses its disk, and a peer drains into it.
+Nothing collapsed in two runs. No invariant was violated, the drain took 12 s, the relay repeated 1.9% of its transmissions (it was killed once), and p99 was 38 ms within 5 s of the backlog's end.
+Neither run has a valid verdict, because the driver lagged by 58 and 320 ms. The bystanders' p99 was 365 and 1,600 ms, against the workload's 250.

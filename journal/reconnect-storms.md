@@ -58,3 +58,18 @@ slept for its backoff, so even a relay that had finished would have waited for i
 Delaying the idle devices at the client was not built: a device cannot know that messages wait for it, nor whether the relay has a queue.
 
 The gain is not measured. The one run, before these changes, gave the relay half a core, and 99% resumed after 49 s.
+
+## The cost of a login
+
+In a profile of 16,000 reconnections, elliptic curves took 26% (X25519 14, the certificate's signature 6, the login's 6), the kernel 21%, cold reads of the account 9% and HTTP 7%. Logins that arrive together now share one
+batch verification, which should save about 4%; that gain was not measured by itself. Not built: a path around hyper, which would duplicate the limits and errors of the API, and a reused X25519 key, which ring does not allow.
+
+| `restart_with_connections.toml`, one run each on a quiet machine | Until 99% had resumed | Verdict |
+|---|---|---|
+| `2f54037d` | 20.3 s | Fails |
+| Ticks in step with the groups | 21.4 s | Fails |
+| Also batch verification, on another core and host | 8.7 s | Passes |
+| The same with 1,000 messages/s each way | 8.2 s; 2,170 logins a second on average, and 2,400 to 2,700 in the last three full seconds | Passes |
+
+The changes cannot explain that difference. In the second run, and probably the first, the relay's core also served the machine's disk interrupts, which took 19% of it, and the third host compiled a fifth faster.
+Near saturation that matters twice: the slower relay refused 27,000 submits, and the faster one 2. The last two runs were shortened to 50 s, after the criterion's interval.

@@ -9,7 +9,7 @@ use quick_cache::sync::Cache;
 use vireo_directory_client::DirectoryClient;
 use vireo_protocol::call::{self, Call};
 use vireo_protocol::directory::{
-    ReadClaimDelay, ReadClosure, ReadDeviceList, RecordClosure, RestoreRoutes,
+    Consistency, ReadClaimDelay, ReadClosure, ReadDeviceList, RecordClosure, RestoreRoutes,
 };
 use vireo_protocol::{
     AccountClosure, AccountId, CommittedRoute, DeviceList, FederationId, FederationInfo,
@@ -20,10 +20,11 @@ use vireo_reliability::{RoundTripEstimator, StallTimer};
 use super::connection::SharedConnection;
 use super::forwarding::RelayForwarder;
 use super::node_choice::{NodeChoice, parse_client_urls, race_after_head_start};
+use super::route_refreshes::RouteRefreshes;
 use super::socket::{Hello, InitialTimer, ProgressTime, Socket};
 use super::transport::{MAX_CACHED_RELAYS, OnFollower, Urgency};
 use super::{RelayUrl, SessionOptions};
-use crate::platform::time::{BootInstant, StdInstant, timeout};
+use crate::platform::time::{BootInstant, Instant, StdInstant, timeout};
 use crate::{Error, Result};
 
 /// Options, relay descriptors and the directory connection. Cheap to clone.
@@ -46,6 +47,7 @@ struct Shared {
     /// Of the handshakes with all relays, as an estimate for the directory.
     round_trip: Mutex<RoundTripEstimator>,
     relays: Cache<RelayId, KnownRelay>,
+    route_refreshes: RouteRefreshes<CommittedRoute>,
     connections: Mutex<HashMap<RelayId, Weak<SharedConnection>>>,
     /// When a slow download from an archive last progressed.
     archive_progress_time: ProgressTime,
@@ -79,6 +81,7 @@ impl Federation {
             options,
             round_trip: Mutex::default(),
             relays: Cache::new(MAX_CACHED_RELAYS),
+            route_refreshes: RouteRefreshes::new(),
             connections: Mutex::default(),
             archive_progress_time: ProgressTime::default(),
         }))
@@ -187,6 +190,20 @@ impl Federation {
     /// Asks the directory for the route of `account`; `None` if it is not registered.
     pub async fn look_up_route(&self, account: AccountId) -> Result<Option<CommittedRoute>> {
         self.call_directory(self.0.directory.look_up_route(account)).await
+    }
+
+    /// Looks up the route of `account` and its home's addresses, together with other sessions. The
+    /// caller verifies the route.
+    pub(super) async fn refresh_route(&self, account: AccountId) -> Option<CommittedRoute> {
+        let read_routes = |accounts: Vec<AccountId>| async move {
+            let read = self.0.directory.read_routes(&accounts, Consistency::Linearizable);
+            self.call_directory(read).await.ok()
+        };
+        let route = self.0.route_refreshes.read_route(account, read_routes).await?;
+        if self.0.route_refreshes.start_descriptor_refresh(route.home, Instant::now()) {
+            self.refresh_descriptor(route.home).await;
+        }
+        Some(route)
     }
 
     /// Like [`Self::look_up_route`], but first offers `known_route` to a directory that has lost it.

@@ -181,8 +181,7 @@ impl Connector {
 
     /// Asks the directory for the route and the home's addresses. A failure keeps the known ones.
     async fn refresh_route(&self) {
-        if let Ok(Some(route)) = self.federation.look_up_route(self.account).await {
-            self.federation.refresh_descriptor(route.home).await;
+        if let Some(route) = self.federation.refresh_route(self.account).await {
             self.update_route(&route);
         }
     }

@@ -21,6 +21,7 @@ mod options;
 mod placement;
 mod relay_clock;
 mod relay_url;
+mod route_refreshes;
 mod socket;
 mod stall;
 mod submission;
