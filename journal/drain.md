@@ -118,4 +118,4 @@ read only on another device had "no move". A test of the checker reproduces that
 On a quiet machine the drain ends after 26 s of its 30, at 2,040 accounts a second from the seventh second on, and bystanders have a p99 of 211 ms. So the inference above was wrong: no account stays behind.
 The audit failed instead. It read 130 devices a second, and some not within 120 s. A shard's 768 sessions share one connection to the directory, with 32 requests in flight, and each needed two at a round trip of up to 280 ms.
 They timed out in that queue and were repeated. Any process with many sessions would do the same when their home disappears, so the library now merges their lookups, and refreshes a descriptor once for all.
-With that, the audit of a smaller run (6,000 accounts, a debug build) took 12 s. The whole workload has not been run again.
+With that, a whole run of a debug build on a shared machine violated no invariant, and its audit took 48 s. Its drain took 27 s, and it failed only on the bystanders' p99 of 306 ms.
