@@ -52,6 +52,7 @@ impl AttachmentSource for FileSource {
 pub(crate) struct FileSink {
     partial: OpenFile,
     output_path: PathBuf,
+    overwrite: bool,
 }
 
 impl FileSink {
@@ -77,7 +78,7 @@ impl FileSink {
         let digest = Digest::compute(&[&attachment.id().0, output_name]);
         let number = u64::from_be_bytes(std::array::from_fn(|index| digest.0[index]));
         let path = output_path.with_file_name(format!("vireo-{number:016x}.part"));
-        let output_path = output_path.to_owned();
+        let (output_path, overwrite) = (output_path.to_owned(), options.overwrite);
         let open = move || {
             let file =
                 File::options().read(true).write(true).create(true).truncate(false).open(&path);
@@ -87,7 +88,7 @@ impl FileSink {
                     "another call is downloading to {output_path:?}"
                 )));
             }
-            Ok(Some(Self { partial: OpenFile::new(file, path), output_path }))
+            Ok(Some(Self { partial: OpenFile::new(file, path), output_path, overwrite }))
         };
         run_blocking(move || open().map_err(convert_io_error)).await
     }
@@ -115,9 +116,16 @@ impl AttachmentSink for FileSink {
     }
 
     fn commit(&self) -> io::Result<()> {
-        let Self { partial, output_path } = self;
-        let result =
-            partial.file.lock().sync_data().and_then(|()| fs::rename(&partial.path, output_path));
+        let Self { partial, output_path, overwrite } = self;
+        partial.file.lock().sync_data().map_err(add_path("write", output_path))?;
+        // The output may have been created during the download. Unlike a rename, a link replaces no file.
+        let result = if !overwrite && fs::hard_link(&partial.path, output_path).is_ok() {
+            fs::remove_file(&partial.path)
+        } else if !overwrite && fs::metadata(output_path).is_ok_and(|metadata| metadata.len() > 0) {
+            return Err(io::Error::other(Error::FileExists(output_path.clone())));
+        } else {
+            fs::rename(&partial.path, output_path)
+        };
         result.map_err(add_path("write", output_path))?;
         // Not every system can sync a directory. A lost rename leaves a partial file that needs no download.
         let directory = std::path::absolute(output_path)?.with_file_name("");

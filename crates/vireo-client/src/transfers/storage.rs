@@ -138,7 +138,7 @@ pub(super) async fn run_io<S: AttachmentSource, T: Send + 'static>(
 }
 
 pub(super) fn convert_io_error(error: io::Error) -> Error {
-    Error::File(error.to_string())
+    error.downcast().unwrap_or_else(|error| Error::File(error.to_string()))
 }
 
 /// In a browser, a batch holds up the client's only thread.

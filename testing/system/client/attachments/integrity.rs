@@ -186,3 +186,23 @@ async fn name_from_a_modified_client_chooses_no_path() {
     assert_eq!(std::fs::read(directory.join(".._x")).unwrap(), b"content");
     assert!(!federation.root_directory().join("x").exists());
 }
+
+#[tokio::test]
+async fn download_keeps_a_file_that_is_created_while_it_runs() {
+    let federation = TestFederation::start(1).await;
+    let alice = federation.create_client("alice", 0).await;
+    let content = generate_content(100 * CHUNK_BYTES);
+    let attachment = upload_content(&alice, &content).await.unwrap();
+    let path = federation.root_directory().join("file");
+    let download =
+        async |options: &_| alice.download_attachment_with(&attachment, &path, options).await;
+    let result =
+        interrupt_transfer(download, async { std::fs::write(&path, "other").unwrap() }).await;
+    assert!(matches!(result, Err(Error::FileExists(_))), "{result:?}");
+    assert_eq!(std::fs::read(&path).unwrap(), b"other");
+
+    let mut options = TransferOptions::default();
+    options.overwrite = true;
+    download(&options).await.unwrap();
+    assert!(std::fs::read(&path).unwrap() == content);
+}
