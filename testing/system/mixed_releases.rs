@@ -2,6 +2,7 @@
 //!
 //! These tests run `VIREO_OLD_BIN_DIR/ae6e30d/vireo`.
 
+mod repair;
 mod settings;
 
 use vireo_cluster::Node;

@@ -1,6 +1,7 @@
 //! A repair ends only once each relay has reported, is taken over or is declared lost.
 
 use std::fs;
+use std::time::Duration;
 
 use rustix::process::Signal;
 use serde_json::{Value, json};
@@ -163,6 +164,14 @@ async fn declared_loss_of_an_absent_relay_ends_the_repair_that_waits_for_an_eras
     declare_lost(get_directory_node(&federation), federation.get_relay(2).id).await;
     federation.get_node(0).wait_until_ready(TIMEOUT).await.unwrap();
     assert_eq!(account.read_texts().await, ["unread"]);
+}
+
+#[tokio::test]
+#[should_panic(expected = "the repair waits for the erased relay")]
+async fn takeover_of_an_absent_relay_ends_the_repair_that_waits_for_an_erased_relay() {
+    let (federation, _) = take_over_relay_beside_erased_relay().await;
+    let result = federation.get_node(0).wait_until_ready(Duration::from_secs(10)).await;
+    assert!(result.is_ok(), "the repair waits for the erased relay");
 }
 
 /// Returns once the erased relay 0, whose mirror is relay 1, waits for relay 2, which the repair takes over.

@@ -44,7 +44,10 @@ impl Transaction<'_> {
             let register = self.read_mirrors(relay)?;
             self.check_mask_key(relay, &register, exporter)?;
         }
-        let stored = self.read_repair_takeover(relay)?;
+        // A relay that has returned from the stored takeover may have stopped again before its report.
+        let has_exporter = self.read_takeover(relay)?.exporter.is_some();
+        let stored =
+            self.read_repair_takeover(relay)?.filter(|row| !row.is_assigned || has_exporter);
         if stored.is_none_or(|stored| exporter.is_some() && stored.exporter != exporter) {
             let generation = report.generation;
             let row =

@@ -22,6 +22,7 @@ pub(super) fn run_seed(seed: u64, without: Option<RepairCondition>) -> Result<()
         World::lose_unwitnessed_takeover,
         World::take_over_only_witness,
         World::take_over_unfinished_import,
+        World::return_during_takeover,
         World::omit_source,
         World::lose_source_of_new_account,
     ];
@@ -141,6 +142,33 @@ impl World {
         self.is_silent = true;
         self.restore_and_repair();
         self.take_over_former_home()?;
+        self.check_liveness()
+    }
+
+    /// Relay 0 starts before or after the report of its exporter, and may stop again before its own.
+    fn return_during_takeover(&mut self) -> Result<(), String> {
+        self.run_beside_stopped_home()?;
+        self.deliver_all_packets();
+        self.is_silent = true;
+        self.restore_and_repair();
+        self.resolve_absence();
+        if self.random.random() {
+            self.resolve_absence();
+        } else {
+            let exporter = create_relay_id(EXPORTER);
+            self.run_transaction(|transaction| transaction.list_repair_exports(exporter));
+            self.run_transaction(|transaction| transaction.advance_repair());
+        }
+        self.read_takeover().exporter.ok_or("relay 0 has no exporter")?;
+        self.restart_relay(0);
+        if self.random.random() {
+            self.is_silent = true;
+            self.receive_evidence(EXPORTER);
+            self.time += RELAY_CONTACT_TIMEOUT;
+            self.take_over_former_home()?;
+        } else {
+            self.start_former_home();
+        }
         self.check_liveness()
     }
 
@@ -390,5 +418,35 @@ mod tests {
         world.restore_and_repair();
         world.start_former_home();
         world.run_beside_stopped_home().unwrap();
+    }
+
+    #[test]
+    #[should_panic(expected = "saved ones")]
+    fn returning_relay_does_not_complete_a_move_that_its_exporter_has_not_reported() {
+        let mut world = World::new(Xoshiro256PlusPlus::seed_from_u64(0), None);
+        let account = world.commit_move().account;
+        world.deliver_all_packets();
+        world.advance_time();
+        world.repair.backups.push(world.directory_state.clone());
+        let input = world.create_placement(account, 0);
+        world.run_node(0, Some(input));
+        world.deliver_until(|world| world.read_register(account).route.home == create_relay_id(0));
+        // Only its own disk has the commit that activates the account.
+        let mirrored_copy = world.nodes[0].clone();
+        world.deliver_until(|world| world.nodes[0].get_served_route(account).is_some());
+        let own_copy = std::mem::replace(&mut world.nodes[0], mirrored_copy);
+        world.is_silent = true;
+        world.restore_and_repair();
+        world.take_over_former_home().unwrap();
+        for _ in 0..40 {
+            world.advance_time();
+            world.apply_action(Action::SubmitMessage);
+            world.deliver_all_packets();
+        }
+        assert!(world.nodes[NEW_HOME].get_served_route(account).is_some());
+
+        world.nodes[0] = own_copy;
+        world.start_former_home();
+        world.check_liveness().unwrap();
     }
 }
