@@ -66,3 +66,6 @@ Mistakes that the tests and the benchmark found:
 
 Deleting 500 MB reduced an idle relay's tables from 390 MiB to 1 MiB within 35 s, and its mirror's copy from 494 MiB to 4 MiB. The 187 MiB of the relay's
 log stay for reuse. No test asserts these sizes; the tests assert that the rows and the quota are freed.
+
+Open: texts miss their p99 of 100 ms during a download of 1 GiB. Their median is 12 ms, and the worst is about 235 ms in each run, for all users alike.
+The suspected cause is the output's single `fdatasync`, on the disk that the benchmark's relays share.
