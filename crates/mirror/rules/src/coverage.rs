@@ -289,6 +289,14 @@ impl<'a> Coverage<'a> {
         )
     }
 
+    /// Returns the size of the packs among `copies` that an unfinished image has added to a complete copy.
+    pub fn sum_later_pack_bytes(&self, copies: &[SegmentCopy]) -> u64 {
+        let parts = copies.iter().flat_map(|copy| &copy.parts).filter(|_| self.is_complete);
+        let packs = parts
+            .filter(|part| part.label.pack.is_some() && part.label.index > self.checkpoint_index);
+        packs.map(|part| part.byte_count).fold(0, u64::saturating_add)
+    }
+
     /// Returns the lowest epoch of a segment that the register must keep: 0 unless the coverage is
     /// complete, and `u64::MAX` if the state is empty.
     pub fn get_first_needed_epoch(&self) -> u64 {

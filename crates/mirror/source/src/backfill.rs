@@ -369,6 +369,8 @@ impl Backfill<'_> {
     ) -> Option<u64> {
         let database = &self.source.options.database;
         let (part_bytes, log_bytes) = coverage.sum_needed_bytes(copies);
+        // The offer already lacks the room that the unfinished image has taken.
+        let part_bytes = part_bytes.saturating_add(coverage.sum_later_pack_bytes(copies));
         let store_bytes = database.collect_statistics().disk_bytes;
         // A draining mirror offers nothing, but still accepts commits.
         let usage = (offer.available_bytes > 0).then(|| {

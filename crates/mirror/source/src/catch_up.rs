@@ -117,8 +117,15 @@ impl Supervisor<'_> {
         };
         let (first_index, start_time) = (last_index, Instant::now());
         let register = self.register.lock().clone();
+        let mut previous_count = u64::MAX;
         for _ in 0..MAX_ROUND_COUNT {
             let target = self.pipeline.retain_later_entries();
+            let record_count = target.index - last_index;
+            if record_count
+                >= std::mem::replace(&mut previous_count, record_count).max(MIN_DIVERGING_COUNT)
+            {
+                break;
+            }
             let download =
                 self.source.plan_download(&register, target, Purpose::CatchUp, move |coverage| {
                     Ok(plan_log_reads(coverage, last_index).map(|reads| Plan {
@@ -168,6 +175,8 @@ impl Supervisor<'_> {
             (Cipher::derive(&self.source.options.key, handle.id), 0);
         while let Some(Some(records)) = frames.recv().await {
             for blocks in encrypt_frames(&cipher, &records) {
+                let byte_count = blocks.iter().map(|block| block.ciphertext.len()).sum();
+                self.source.pace_bulk_transfer(byte_count).await;
                 let request = MirrorRequest::Append { handle: *handle, sequence: 0, blocks };
                 let send = timeout(SEND_TIMEOUT, connection.requests.send(request));
                 send.await.map_err(|_| MirrorError::Slow)??;
@@ -204,5 +213,7 @@ const MAX_BACKFILL_DELAY: Duration = Duration::from_secs(5);
 const FULL_DELAY_STORE_BYTES: f64 = 100e6;
 /// Each round copies what was committed during the previous one.
 const MAX_ROUND_COUNT: usize = 16;
+/// A round of this many records that is no shorter than the previous one ends the catch-up.
+const MIN_DIVERGING_COUNT: u64 = 2000;
 const WINDOW_FRAME_COUNT: usize = 8;
 const SEND_TIMEOUT: Duration = Duration::from_mins(1);

@@ -16,6 +16,7 @@ use vireo_storage::StoreError;
 use vireo_transport::{Arrival, ArrivalMonitor, ClientStream, Dialer, FrameCodec, TrafficClass};
 
 use crate::MirrorSource;
+use crate::bulk_rate::QueueDelay;
 
 /// Why an exchange with a mirror failed. The connection is then unusable.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -58,6 +59,8 @@ pub(crate) struct Connection {
     pub serves_pages: bool,
     /// Whether its uploads count as an image mirror's.
     pub is_image_mirror: bool,
+    /// Of the full frames of its uploads.
+    pub frame_delay: QueueDelay,
 }
 
 pub(crate) struct RequestWriter(FramedWrite<WriteHalf<ClientStream>, FrameCodec<MirrorRequest>>);
@@ -118,6 +121,7 @@ impl MirrorSource {
             responses: ResponseReader { frames, monitor, response_timeout: RESPONSE_TIMEOUT },
             serves_pages,
             is_image_mirror: false,
+            frame_delay: QueueDelay::default(),
         };
         if let Some(export) = &self.export {
             connection.call(MirrorRequest::Export(export.relay)).await?;

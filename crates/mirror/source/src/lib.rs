@@ -5,6 +5,7 @@
 //! copies complete and small (`backfill`, `image_mirror`), and replaces a mirror that fails (`serve`, `placement`).
 
 mod backfill;
+mod bulk_rate;
 mod catch_up;
 mod client;
 mod commit_times;
@@ -60,6 +61,7 @@ use vireo_storage::{CommitQueue, Database, StoreError};
 use vireo_transport::{DialPolicy, Identity};
 
 use crate::backfill::SuspectSegments;
+use crate::bulk_rate::BulkRate;
 use crate::commit_times::PeakLatency;
 pub use crate::config::{MirrorConfig, StandaloneMirror};
 use crate::export::ExportAccess;
@@ -79,6 +81,7 @@ pub struct MirrorSource {
     placement: Mutex<Placement>,
     progress: Mutex<Progress>,
     peak_latency: Mutex<PeakLatency>,
+    bulk_rate: Mutex<BulkRate>,
     /// Notifies its receivers when the operator declares a loss.
     awaited_mirrors: watch::Sender<AwaitedMirrors>,
     /// Notified when a link fails or recovers.
@@ -191,6 +194,7 @@ impl MirrorSource {
             placement: Mutex::new(Placement::new(&options.own_address, &options.config)),
             progress: Mutex::default(),
             peak_latency: Mutex::default(),
+            bulk_rate: BulkRate::new(Instant::now()).into(),
             awaited_mirrors: watch::Sender::default(),
             link_changed: Notify::new(),
             takeover_epoch: watch::Sender::new(0),

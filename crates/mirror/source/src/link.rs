@@ -257,6 +257,10 @@ impl Exchange<'_> {
         if let Some(added_at) = self.pipeline.find_record_time(state.synced_sequence, sequence) {
             let end = Instant::now();
             let latency = end - added_at.max(self.link.started_at);
+            // The latencies of several mirrors have no common base.
+            if self.link.index == 0 {
+                self.source.bulk_rate.lock().record_commit(end, latency);
+            }
             state.slow_time.record_sync(end, latency, latency > SLOW_LATENCY + self.round_trip);
             self.source
                 .peak_latency

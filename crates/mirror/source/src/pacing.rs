@@ -1,11 +1,11 @@
-//! Keeps copies from competing with commits on a congested link.
+//! Keeps copies from competing with commits on a congested or full link.
 
 use std::time::Duration;
 
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, sleep_until};
 use vireo_transport::LINK_MONITOR;
 
-use crate::MirrorSource;
+use crate::{MirrorSource, SourceState};
 
 impl MirrorSource {
     /// Waits until a frame of `byte_count` bytes may cross the link. A transfer for which commits or
@@ -19,11 +19,22 @@ impl MirrorSource {
         {
             sleep(remaining.min(POLL_INTERVAL)).await;
         }
+        if !self.is_awaiting_copy() {
+            let start_time = self.bulk_rate.lock().reserve_frame(Instant::now(), byte_count);
+            if start_time > Instant::now() {
+                sleep_until(start_time).await;
+            }
+        }
     }
 
     fn is_awaiting_copy(&self) -> bool {
-        let status = self.get_status();
-        status.is_copy_missing || status.awaits_first_copy || !self.has_room()
+        let is_awaited = {
+            let status = &self.progress.lock().status;
+            let is_starting =
+                matches!(status.state, SourceState::Starting | SourceState::Restoring);
+            is_starting || status.is_copy_missing || status.awaits_first_copy
+        };
+        is_awaited || !self.has_room()
     }
 }
 

@@ -145,6 +145,9 @@ const MIN_IDLE_PAUSE: Duration = Duration::from_secs(2);
 
 #[cfg(test)]
 mod tests {
+    use vireo_mirror_rules::{Coverage, PackId, PackLabel, Part, PartLabel, SegmentCopy};
+    use vireo_protocol::mirror::SegmentId;
+
     use super::*;
 
     #[test]
@@ -165,6 +168,33 @@ mod tests {
             });
             assert_eq!(next_start, Some(expected_second), "room_second {room_second:?}");
         }
+    }
+
+    /// The sizes are those of a relay that left its standalone mirror during such an upload.
+    #[test]
+    fn first_image_after_a_long_log_does_not_make_the_mirror_full() {
+        const MB: u64 = 1_000_000;
+        let pack = PackLabel { id: PackId(1), page_count: 2, expired_index: 0, image: None };
+        let label = PartLabel { index: 9, pack: Some(pack), ..PartLabel::default() };
+        let copies = [SegmentCopy {
+            mirror_index: 0,
+            segment: SegmentId(1),
+            epoch: 1,
+            first_index: 1,
+            last_index: 9,
+            log_bytes: 9000 * MB,
+            parts: vec![Part { id: 1, byte_count: 3000 * MB, label }],
+            is_damaged: false,
+        }];
+        let offer = MirrorOffer {
+            stored_bytes: 12_000 * MB,
+            available_bytes: 7000 * MB,
+            ..MirrorOffer::default()
+        };
+        let sent_bytes = Coverage::compute(&copies, 9).sum_later_pack_bytes(&copies);
+        let is_full =
+            |part_bytes| CopyUsage::new(&offer, true, 3400 * MB, part_bytes, 9000 * MB).is_full();
+        assert!(is_full(0) && !is_full(sent_bytes));
     }
 
     /// Each step commits, and then may replace one of 16 parts.

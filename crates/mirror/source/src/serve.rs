@@ -229,6 +229,7 @@ impl Supervisor<'_> {
     fn start_segment(&mut self, register: MirrorRegister, mirrors: Vec<OpenMirror>) {
         let (source, mut links) = (self.source, Vec::new());
         *self.former_mirror_opened_at.lock() = None;
+        source.bulk_rate.lock().reset_commit_latency();
         let previous_image_mirror = source.get_image_mirror();
         self.is_promoted = previous_image_mirror.as_ref().is_some_and(|previous| {
             mirrors.iter().any(|mirror| mirror.address == previous.address)

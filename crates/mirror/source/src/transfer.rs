@@ -3,6 +3,7 @@
 use std::pin::pin;
 
 use tokio::sync::mpsc;
+use tokio::time::Instant;
 use vireo_mirror_rules::{
     ChainKey, Cipher, Coverage, IntegrityError, LogRange, PackId, PartLabel, Record, RecordDecoder,
     Refresh, SegmentCopy,
@@ -126,10 +127,13 @@ impl MirrorSource {
         let encode = pin!(run_blocking(move || encode(&|request| request_sender
             .blocking_send(request)
             .map_err(|_| MirrorError::Silent))));
-        let (window, mut unanswered) = mpsc::channel(UPLOAD_WINDOW_FRAME_COUNT);
-        let Connection { requests: writer, responses, is_image_mirror, .. } = connection;
+        let (window, mut unanswered) = mpsc::channel::<Option<Instant>>(UPLOAD_WINDOW_FRAME_COUNT);
+        let Connection { requests: writer, responses, is_image_mirror, frame_delay, .. } =
+            connection;
         let send = async move {
             while let Some(request) = requests.recv().await {
+                let Ok(slot) = window.reserve().await else { break };
+                let mut is_full_frame = false;
                 if let MirrorRequest::WritePart { blocks, .. } = &request {
                     let byte_count: usize = blocks.iter().map(|block| block.ciphertext.len()).sum();
                     self.update_status(|status| {
@@ -138,17 +142,20 @@ impl MirrorSource {
                             if *is_image_mirror { byte_count as u64 } else { 0 };
                     });
                     self.pace_bulk_transfer(byte_count).await;
+                    is_full_frame = byte_count >= FRAME_BLOCK_BYTES;
                 }
-                if window.send(()).await.is_err() {
-                    break;
-                }
+                slot.send(is_full_frame.then(Instant::now));
                 writer.send(request).await?;
             }
             Ok(())
         };
         let receive = async {
-            while unanswered.recv().await.is_some() {
+            while let Some(sent_at) = unanswered.recv().await {
                 responses.receive().await?;
+                if let Some(sent_at) = sent_at {
+                    let delay = frame_delay.record_latency(Instant::now(), sent_at.elapsed());
+                    self.bulk_rate.lock().record_frame_delay(delay);
+                }
             }
             Ok(())
         };
