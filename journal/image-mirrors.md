@@ -58,6 +58,29 @@ One run each at `bba0f23c`, on a 32-core machine. [The results](../docs/performa
 | `lost_mirror_disk.toml` | The image mirror was complete within 1.0 s of the kill. No delivery took over 475 ms. The relay then returned to its erased standalone mirror, with a whole copy and no pause |
 | `failures_at_peak.toml` | Commits 2,017 MB; images 43 MB to the first mirror, and 1,535 MB to the second. 99% resumed 11.5 s after the failure, which **fails**; the host withheld 14% of the CPU time |
 
+## At full size
+
+In the run of `8cb0f091`, images filled the uplinks of the two largest relays. No packet was lost, so [the congestion signal](link-congestion.md) stayed off, and commits took 170 to 190 ms.
+
+**The rate of copies now follows delay.** It falls by 30% in each 100 ms in which even the fastest commit took 10 ms over the last minute's minimum, or the fastest frame of the upload 50 ms. A smaller window alone would still take
+its share of a link that commits fill. In the simulation of `bulk_rate.rs`, a constant increase of 10% left a queue of 27 to 45 ms at p90. With 1% near the last limit it is 7 to 16 ms, and the copy gets 84 to 93% of the spare bandwidth.
+
+`mirrors/full_link.toml` reproduces it on a loopback of 400 Mbit/s with a deep queue. These are development builds on a shared machine; the last run had twice the delay outside the image too.
+
+| During the first image | Median delivery delay of each second, ms | p90 of the criterion; 50 allowed |
+|---|---|---|
+| Before, two runs | 84 to 106 | 104 in the second |
+| After, starting at 32 MB/s | 8 to 16 | **53** |
+| After, starting at 12 MB/s, two runs | 6 to 33; 20 to 33 | 26; **50.5** |
+
+The price: after the loss of a mirror's disk, the longest save rose from under 475 ms to 620 and 650, because the upload is paced until the loss is known.
+
+**The largest relay left its standalone mirror for lack of room.** This is inferred from the sizes. Its log had filled half of the volume, so it began an image. The mirror's offer fell with each pack, while the relay still
+reserved room for the whole store, so it counted as full, and left after 5 s. The packs of an unfinished image are now subtracted from that reservation. A catch-up also ends once a round is no shorter than the previous one; one had run for two minutes.
+
+**The images' bytes were not cut.** Relay 2 sent 1,830 bytes of images for each exchange. Its store grew by about 950, which no schedule avoids; the rest is output of compactions and rows that were soon deleted. Twice the interval would save
+about a sixth (estimated), and double the pause after a lost mirror disk. The smaller relays' figures, up to 1.2 times their commits, include their first image.
+
 ## A takeover
 
 It still reads a whole copy, now the newest image and a short log, before it moves an account. Serving from a stranger's files needs decoders of our own for indexes and filters.

@@ -39,3 +39,8 @@ With parts that are rewritten, a fifth and a copy of 2.25 times the store exclud
 the time of a restore, for the link. One that is half full keeps the old bound. A restore or a takeover reads the whole copy, so it can take up to 2.6 times as long by the table, and 3.1 times by the bound.
 
 A budget alone, with the old threshold, spent its whole fifth on whole parts (0.20 and 0.22 for equal lifetimes), where a slightly longer log makes them empty. So the threshold with room is three times the store.
+
+## A mirror whose disk is full
+
+`mirror_failover.toml` had a save of 4.4 and 5.2 s in two runs, against 1.5 allowed. The mirror restarted every 280 ms, and the relay stayed with it. The likely cause is that each boot reported the progress of a large frame before its write
+failed, so that each failure counted as a first one, which earns a redial. Only an answered append now resets the count. One run then took 132 ms.
