@@ -29,19 +29,32 @@ impl<Route> RouteRefreshes<Route> {
         }
     }
 
-    /// Returns the result for `account` of a read that starts after this call. Any waiting caller
-    /// may run that with its own `read_routes`. Returns none if it fails or its caller gives up.
+    /// Returns the result for `account` of a read that starts after this call, or none if that fails.
+    /// Any waiting caller may run it with its own `read_routes`.
     pub async fn read_route<Read: Future<Output = Option<Vec<Option<Route>>>>>(
         &self,
         account: AccountId,
         read_routes: impl Fn(Vec<AccountId>) -> Read,
     ) -> Option<Route> {
+        loop {
+            if let Ok(route) = self.attempt_read(account, &read_routes).await {
+                return route;
+            }
+        }
+    }
+
+    /// Fails if the caller that runs the read is cancelled.
+    async fn attempt_read<Read: Future<Output = Option<Vec<Option<Route>>>>>(
+        &self,
+        account: AccountId,
+        read_routes: &impl Fn(Vec<AccountId>) -> Read,
+    ) -> Result<Option<Route>, oneshot::error::RecvError> {
         let (sender, mut result) = oneshot::channel();
         self.waiting.lock().push((account, sender));
         loop {
             let _permit = tokio::select! {
                 biased;
-                route = &mut result => return route.ok()?,
+                route = &mut result => return route,
                 permit = self.request_permits.acquire() => permit,
             };
             let (accounts, senders): (Vec<_>, Vec<_>) = {
@@ -53,11 +66,11 @@ impl<Route> RouteRefreshes<Route> {
             if accounts.is_empty() {
                 break;
             }
-            let routes = read_routes(accounts).await.unwrap_or_default();
-            // A caller may have given up.
-            senders.into_iter().zip(routes).for_each(|(sender, route)| _ = sender.send(route));
+            let mut routes = read_routes(accounts).await.unwrap_or_default().into_iter();
+            // A caller may have been cancelled.
+            senders.into_iter().for_each(|sender| _ = sender.send(routes.next().flatten()));
         }
-        result.await.ok()?
+        result.await
     }
 
     /// Returns false if another session has just started to refresh the descriptor of `relay`.
@@ -78,7 +91,7 @@ const DESCRIPTOR_INTERVAL: Duration = Duration::from_millis(400);
 
 #[cfg(test)]
 mod tests {
-    use futures_util::future::join_all;
+    use futures_util::future::{join, join_all};
 
     use super::*;
 
@@ -97,6 +110,36 @@ mod tests {
         let routes = join_all(reads).await;
         assert!(routes.into_iter().eq(accounts.into_iter().map(Some)));
         assert_eq!(*batch_lengths.lock(), [1, 1, 1, 1, 256, 256, 184]);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn session_gets_its_route_although_the_caller_of_its_request_is_cancelled() {
+        let (refreshes, account) = (RouteRefreshes::new(), AccountId([1; 32]));
+        let read_routes = |accounts: Vec<AccountId>| async move {
+            tokio::time::sleep(ROUND_TRIP).await;
+            Some(accounts.into_iter().map(Some).collect())
+        };
+        // The last of these gets the first free permit, and is cancelled during its request.
+        let other_reads = (0..=MAX_REQUEST_COUNT).map(|_| {
+            let read = refreshes.read_route(AccountId([2; 32]), read_routes);
+            tokio::time::timeout(ROUND_TRIP * 3 / 2, read)
+        });
+        let (_, route) =
+            join(join_all(other_reads), refreshes.read_route(account, read_routes)).await;
+        assert_eq!(route, Some(account));
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn failed_request_is_not_repeated() {
+        let (refreshes, account_count) = (RouteRefreshes::<()>::new(), &Mutex::new(0));
+        let read_routes = |accounts: Vec<AccountId>| async move {
+            *account_count.lock() += accounts.len();
+            assert!(*account_count.lock() <= 10);
+            tokio::time::sleep(ROUND_TRIP).await;
+            None
+        };
+        let reads = (0..10).map(|index| refreshes.read_route(AccountId([index; 32]), read_routes));
+        assert_eq!(join_all(reads).await, [None; 10]);
     }
 
     #[test]
