@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use bytes::Bytes;
-use vireo_replication::{Bootstrap, Role};
+use vireo_replication::{Bootstrap, ReplicationConfig, Role};
 use vireo_state::{Keyspace, State};
 use vireo_storage::{Urgency, remove_restart_records};
 
@@ -11,6 +11,7 @@ use crate::fixture::Group;
 
 /// Longer than a round of start-up queries.
 const OBSERVATION_PERIOD: Duration = Duration::from_secs(3);
+const BLOB_KEY: &[u8] = b"blob";
 
 #[tokio::test]
 async fn each_erased_node_replaces_its_predecessor() {
@@ -253,23 +254,63 @@ async fn configuration_must_match_the_data_directory() {
 
 #[tokio::test]
 async fn group_grows_from_its_only_copy_although_that_has_a_damaged_byte() {
-    let mut group = Group::new(2);
+    let (mut group, config) = start_single_node_with_blob(2).await;
+    damage_blob(&group, 0);
+    group.replicas[&0].enable_replication(config).await.unwrap();
+    group.start_nodes([1]).await;
+    group.verify_rows().await;
+    assert!(!is_blob_readable(&group, 1));
+}
+
+#[tokio::test]
+async fn new_voter_gets_a_damaged_snapshot_only_if_no_voter_is_intact() {
+    for is_follower_intact in [true, false] {
+        let (mut group, config) = start_single_node_with_blob(3).await;
+        group.replicas[&0].enable_replication(config).await.unwrap();
+        group.start_nodes([1]).await;
+        group.verify_rows().await;
+        group.verify_roles(&[Role::Voter; 2]).await;
+        let leader = group.find_leader().await;
+        damage_blob(&group, leader);
+        if !is_follower_intact {
+            damage_blob(&group, 1 - leader);
+        }
+        group.start_nodes([2]).await;
+        group.verify_rows().await;
+        assert_eq!(is_blob_readable(&group, 2), is_follower_intact);
+        assert_eq!(is_blob_readable(&group, 1 - leader), is_follower_intact);
+    }
+}
+
+/// Starts node 0 without replication, so that only a snapshot gives its rows to another node.
+async fn start_single_node_with_blob(node_count: usize) -> (Group, ReplicationConfig) {
+    let mut group = Group::new(node_count);
     let config = group.options[0].replication.take().unwrap();
     group.start_nodes([0]).await;
     group.write_rows(5).await;
     let term = group.replicas[&0].wait_for_term().await.unwrap();
     let mut writer = term.commit_queue().create_writer();
-    writer.put(Keyspace::Timelines, b"damaged", vec![7; 1000].into());
+    writer.put(Keyspace::Timelines, BLOB_KEY, vec![7; 1000].into());
     writer.commit(Urgency::Immediate).await.unwrap();
     group.replicas[&0].database().write_checkpoint().unwrap();
-    let blobs = group.options[0].data_directory.join("tables-0/timelines/blobs");
-    let path = std::fs::read_dir(blobs).unwrap().next().unwrap().unwrap().path();
+    (group, config)
+}
+
+/// Flips one bit in the only blob file of node `index`.
+fn damage_blob(group: &Group, index: usize) {
+    let list_paths = |directory| {
+        std::fs::read_dir(directory).into_iter().flatten().map(|entry| entry.unwrap().path())
+    };
+    let path = list_paths(group.options[index].data_directory.clone())
+        .find_map(|generation| list_paths(generation.join("timelines/blobs")).next())
+        .unwrap();
     let mut content = std::fs::read(&path).unwrap();
     content[500] ^= 1;
     std::fs::write(&path, content).unwrap();
+}
 
-    group.replicas[&0].enable_replication(config).await.unwrap();
-    group.start_nodes([1]).await;
-    group.verify_rows().await;
-    assert!(group.replicas[&1].database().reader().get(Keyspace::Timelines, b"damaged").is_err());
+/// Panics if the row is missing without an error.
+fn is_blob_readable(group: &Group, index: usize) -> bool {
+    let result = group.replicas[&index].database().reader().get(Keyspace::Timelines, BLOB_KEY);
+    result.map(|value| assert_eq!(value, Some(vec![7; 1000].into()))).is_ok()
 }
