@@ -17,6 +17,7 @@ use crate::message_id::HeaderId;
 use crate::payload::attributes::{Attributes, Edit, Expiry, Target};
 use crate::payload::notice::Notice;
 use crate::payload::{Extension, Original, Purpose};
+use crate::profile::attributes::store_attributes;
 use crate::profile::history::{insert_entry, load_cursor, store_cursor};
 use crate::profile::outbox::{Copies, Job, queue_job};
 use crate::profile::sent::{SentRecord, store_own_record};
@@ -89,6 +90,29 @@ impl TestDevice {
             Attributes::default(),
             &encode(&notice),
         ))
+    }
+
+    /// Stores the records that the outbox has after it has sealed an edit of `TARGET`.
+    fn store_own_edit(&self, recipient: &Self) {
+        let (id, key) = (HeaderId::generate(), MessageKey::new(Timestamp(5), [5; 10]));
+        let (recipient, content) = (recipient.identity.account, Some("secret, edited".into()));
+        let record = SentRecord { id, key, recipient, status: SentStatus::Pending, content };
+        store_own_record(&self.database, &record, START_CURSOR).unwrap();
+        let edit = Some(Edit { target: TARGET, revision: 1 });
+        store_attributes(&self.database, id, Attributes { edit, ..Attributes::default() }).unwrap();
+    }
+
+    /// Lists `target` and `is_for_everyone` of each deletion notice that is queued for `recipient`.
+    fn list_queued_deletions(&self, recipient: &Self) -> Vec<(Target, bool)> {
+        let sql = "SELECT job FROM outbox_queued CROSS JOIN outbox USING (id) WHERE recipient = ?";
+        let rows = self.database.query_rows(sql, [recipient.identity.account.0]).unwrap();
+        let convert_row = |(Encoded(job),)| match job {
+            Job::Notice(Notice::Deleted { target, is_for_everyone, .. }) => {
+                Some((target, is_for_everyone))
+            }
+            _ => None,
+        };
+        rows.into_iter().filter_map(convert_row).collect()
     }
 
     fn advance_cursor(&self) -> Cursor {
@@ -235,6 +259,56 @@ fn deletion_for_everyone_removes_the_queued_copies_and_resends() {
         database.execute_cached(sql, (ID.0, Encoded((recipient, own.device)), key.0)).unwrap();
         erase_message(database, own, own.account, TARGET, reach).unwrap();
         assert_eq!((alice.has_plaintext(), alice.list_texts(&bob).len()), (expected, 0));
+    }
+}
+
+#[test]
+fn deletion_follows_an_edit_that_was_sealed_before_the_deletion_was_read() {
+    for is_for_everyone in [true, false] {
+        let (deleter, bob) = (TestDevice::generate(), TestDevice::generate());
+        let [editor, new_device] =
+            [(); 2].map(|()| TestDevice::new_unlisted(deleter.account_key.clone()));
+        let devices = [&deleter, &editor, &new_device];
+        for device in devices {
+            device.set_devices(2, devices.map(|device| device.identity.to_device()).into());
+        }
+        editor.store_own_edit(&bob);
+        // Neither reader has had the first deletion notice, which precedes its link.
+        let readers = [(&new_device, true), (&bob, is_for_everyone)];
+        for (reader, _) in readers {
+            editor.send_edit(reader, TARGET, 1, "secret, edited");
+            assert!(reader.has_plaintext());
+        }
+        for _ in 0..2 {
+            deleter.send_deletion(&editor, &deleter, TARGET, is_for_everyone);
+        }
+        let queued_notices = readers.map(|(reader, _)| editor.list_queued_deletions(reader));
+        for ((reader, is_in_scope), notices) in readers.into_iter().zip(queued_notices) {
+            assert_eq!(notices, Vec::from_iter(is_in_scope.then_some((TARGET, is_for_everyone))));
+            for (target, is_for_everyone) in notices {
+                editor.send_deletion(reader, &editor, target, is_for_everyone);
+            }
+            assert_eq!(reader.has_plaintext(), !is_in_scope);
+        }
+    }
+}
+
+#[test]
+fn deletion_is_not_repeated_by_its_sender_or_by_a_device_without_an_edit() {
+    let (alice, bob) = (TestDevice::generate(), TestDevice::generate());
+    let other = TestDevice::new_unlisted(alice.account_key.clone());
+    for device in [&alice, &other] {
+        device.set_devices(2, vec![alice.identity.to_device(), other.identity.to_device()]);
+    }
+    alice.store_own_edit(&bob);
+    let author = alice.identity.account;
+    let notice = Notice::Deleted { author, target: TARGET, is_for_everyone: true };
+    queue_job(&alice.database, author, &Job::Notice(notice), &[]).unwrap();
+    for (sender, reader, expected_count) in [(&other, &alice, 1), (&alice, &other, 0)] {
+        let kind = sender.send_deletion(reader, &alice, TARGET, true);
+        assert!(matches!(kind, EntryKind::Deleted { .. }), "{kind:?}");
+        assert_eq!(reader.list_queued_deletions(&alice).len(), expected_count);
+        assert_eq!(reader.list_queued_deletions(&bob), []);
     }
 }
 

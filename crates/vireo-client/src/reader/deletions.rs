@@ -3,7 +3,9 @@
 use vireo_protocol::AccountId;
 
 use super::EntryReader;
-use crate::conversations::deletion::{Reach, erase_message, mark_deletion_reported};
+use crate::conversations::deletion::{
+    Reach, erase_message, mark_deletion_reported, repeat_deletion_after_edits,
+};
 use crate::crypto::opener::{OpenError, create_unreadable_error};
 use crate::message_id::HeaderId;
 use crate::payload::attributes::Target;
@@ -21,7 +23,11 @@ impl EntryReader<'_> {
     ) -> Result<EntryKind, OpenError> {
         let id = self.apply_deletion(peer, author, target, is_for_everyone)?;
         let key = self.to_repairs().end_deleted_repair(author, target.id)?;
-        if !mark_deletion_reported(self.database, author, id)? && key.is_none() {
+        let is_first_notice = mark_deletion_reported(self.database, author, id)?;
+        if is_first_notice && author == self.recipient.account {
+            repeat_deletion_after_edits(self.database, author, target, is_for_everyone)?;
+        }
+        if !is_first_notice && key.is_none() {
             return Ok(EntryKind::Control);
         }
         let (id, key) = (MessageId::new(author, id), key.or(target.key));
