@@ -203,8 +203,11 @@ impl Context {
             | AttachmentExpired(_)
             | AttachmentUnavailable(_),
         ) = result
+            && let Ok(stored) =
+                channel.send_request(attachment::create_attachment(id, length)).await
+            && !stored.is_complete()
         {
-            // No attempt can complete the upload. If this fails, it expires.
+            // Only a concurrent call with the same content can complete the upload. If this fails, it expires.
             drop(channel.send_request(attachment::delete_attachment(id)).await);
         }
         result

@@ -206,3 +206,20 @@ async fn download_keeps_a_file_that_is_created_while_it_runs() {
     download(&options).await.unwrap();
     assert!(std::fs::read(&path).unwrap() == content);
 }
+
+#[tokio::test]
+async fn failed_upload_keeps_the_attachment_that_another_call_has_completed() {
+    let federation = TestFederation::start(1).await;
+    let alice = federation.create_client("alice", 0).await;
+    let (path, content) =
+        (federation.root_directory().join("file"), generate_content(100 * CHUNK_BYTES));
+    std::fs::write(&path, &content).unwrap();
+    let upload = async |options: &_| alice.upload_attachment_with(&path, options).await;
+    let mut attachment = None;
+    let result = interrupt_transfer(upload, async {
+        attachment = Some(upload_content(&alice, &content).await.unwrap());
+        std::fs::write(&path, "").unwrap();
+    });
+    assert_eq!(result.await.unwrap_err().to_code(), "attachment_changed");
+    assert!(download_content(&alice, &attachment.unwrap()).await.unwrap() == content);
+}
