@@ -26,6 +26,36 @@ A refused renewal counts as contact, or a running relay would look silent, and i
 
 **What it costs.** A relay that has lost its lease or its mirror waits for the repair, and so for the operator's decision about each absent relay. A hostile relay without a mirror can prolong a repair by 24 h in each stage.
 
+## A late route from a relay that was taken over
+
+**Problem.** Relay R activates an account with route v3, and that commit reaches no mirror. The directory is restored to v2. R's exporter reports without v3, so the source ends its fence and saves messages.
+R returns and reports v3, which outranks v2. The source archives its copy, and R serves one without those messages. This is [still open](../docs/known-issues.md).
+
+**Attempt**, in the two cores and the simulator, with two rules:
+
+1. *Refusal.* The directory keeps the `REPAIR_TAKEOVERS` row of a relay whose exporter has reported. In that generation, `can_report_late` lets no route to that relay replace one that another relay can serve.
+2. *Rollback.* A relay that compares its accounts archives each one whose register has a *lower* rank and another home. That needs a new input, because `Departure` and `Register` must ignore lower ranks, which can be stale.
+
+Failures in 200 seeds of that scenario, by the order of R's return:
+
+| Rules | Reports, then compares | Compares, then reports | Returns during a second repair |
+|---|---|---|---|
+| Neither | 200 | 200 | 200 |
+| Refusal only | 200 | 200 (two homes) | 200 |
+| Rollback only, after the report | 200 | 200 | 200 |
+| Both, rollback only after the report | 0 | 200 (two homes) | 200 |
+| Both, rollback at every comparison | 0 | 0 | 200 |
+
+The last two rows also passed 200 seeds each of the repair and takeover simulations. They were rejected for these reasons:
+
+- **The loss remains.** In a second repair, R's report is not late, so v3 wins. The refusal cannot outlast its generation, because that repair may have lost R's return and a valid move to R.
+- **A node does not order the two steps.** `send_reports` and `supervise_return` are independent tasks. The fourth row therefore needs a return that waits for the report, and otherwise adds a second home.
+- **The fifth row archives an account because the directory lacks its route.** By reading, a relay would do that to the only current copy if it compares before a report that the directory would accept, or during a restore that is not detected yet. Today a repair corrects both.
+  The simulator only models the node's comparison, and no test on real processes was run.
+
+**Not built.** The directory cannot give the source a higher rank, because only the account signs routes. The evidence must instead be stored with the copies, so that it outlasts a restore: the source records the generation in which a repair has ended its fence,
+the destination records the epoch of its release, and reports carry both. A route whose release precedes that generation then loses in every repair, and the directory's answer names the account to archive. That changes the account's entry and `RestoreRoutes`.
+
 ## Two first routes
 
 While decisions may be lost, the directory cannot know that a key has no route at a missing relay. The library signs one first route for each key, but HTTP clients and ae6e30d sign one for each relay that they try.
