@@ -1,7 +1,7 @@
 # Whole builds against earlier releases
 
 Most single changes were measured on a loaded machine. These runs had an otherwise idle 32-core AMD EPYC virtual machine, a new one for each group
-of runs. The manual has the commands and the remaining figures: [capacity](../docs/performance/capacity.md), [mirrors](../docs/performance/mirrors.md#cost-per-message),
+of runs. The manual has the commands and the remaining figures: [capacity](../docs/performance/capacity.md), [mirrors](../docs/performance/mirrors.md),
 [Redis](../docs/performance/comparison.md) and [operations](../docs/performance/operations.md).
 
 ## The tail at 45,000 messages/s each way
@@ -57,3 +57,72 @@ kept off the relay's cores with `taskset`, as the current one does itself. CPU t
 | `b4d9a2a` | pass, pass, fail | 13, 17, 30 | 59, 88, 180 | 4,862, 4,780, 4,674 |
 
 The CPU cost at a fixed rate is equal: a relay with spare time uses it for smaller batches.
+
+## Cost per message
+
+`vireo-bench compare testing/workloads/comparison/NAME.toml --baseline-binary 3adfe4f/vireo`.
+Medians of three alternating runs on the [32-core machine](../docs/performance/capacity.md), with at most 0.3% CPU steal. An exchange is one message in plus one out.
+
+| `busy.toml`: a 2-core relay at 6,000 messages/s each way | Release `3adfe4f` | `e466e2e` (range) |
+|---|---|---|
+| The relay's CPU-µs per exchange | 297 | 198 (194 to 206) |
+| Its disk bytes | 8,630 | 5,260 (3,910 to 5,310) |
+| Its log bytes | Not counted | 2,220 |
+| Its bytes of checkpoint parts | 2,830 | 670 (580 to 750) |
+| The mirror's CPU-µs per exchange | 47 | 16 (16 to 17) |
+| Its disk bytes | 9,440 | 3,000 (2,900 to 3,080) |
+| Its peak MiB | 94 | 36 (36 to 42) |
+| Delivery p50 / p99 ms | 4.8 / 25 | **8.0** / 20 (p99 19 to 29) |
+
+| `quiet.toml`: six relays at 114 messages/s each | Release `3adfe4f` | `e466e2e` (range) |
+|---|---|---|
+| CPU-µs per message, all nodes | 1,124 | 710 (705 to 752) |
+| Disk bytes | 24,600 | 15,900 (15,800 to 16,200) |
+| Log syncs of relays; of mirrors | Not counted; 1.34 | 0.72; 0.71 |
+| Delivery p50 / p99 ms | 2.0 / 3.1 | **5.9 / 9.4** |
+
+Commits under concurrent load are 4 ms apart, which saves syncs and adds to the median delay. These stores only grow; a store of steady size
+[sends more parts](mirror-partial-parts.md).
+
+## Lost disks at `ae6e30d`
+
+On a busy machine, saves paused for 10 s in `lost_mirror_disk.toml`. The relay served after 22 s in `failures_at_peak.toml`, and after 78 s in `lost_large_disk.toml`.
+
+## A drain with a quarter of the window
+
+`shutdown.toml`, with 200,000 accounts.
+
+| | Target | No fault | Destination killed | Source killed |
+|---|---|---|---|---|
+| All accounts have left | 180 s | 101 s | 101 s, 105 s | 104 s, 108 s |
+| Delivery to a moving account, p99 | 2,000 ms | 23 ms | 17 ms, 28 ms | 1,094 ms, 940 ms |
+| Delivery to or from one, maximum | 60 s | 0.8 s | 8.4 s, 10.1 s | 10.3 s, 10.4 s |
+| Delivery between other accounts, p99 | 250 ms | 20 ms | 12 ms, 27 ms | 14 ms, 34 ms |
+| Redirects of one message per move, maximum | 1 | 1 | 1, 1 | 1, 1 |
+| Redirects followed, in total | | | 976, 966 | 341, 324 |
+| Verdict | | pass | pass, pass | pass, pass |
+
+- Each figure is one run. The first of a pair is commit `31a53ab`; the second is `93c0611`, which has a quarter of the
+  drain's window. The first column is `202c59b`.
+
+## A relay with days of state
+
+`aged_relay.toml` before `ae6e30d`, on 8-core machines. *Capacity* is the highest step in whose median second the p99
+latency was within 100 ms; the step after 8,000 is 10,000. The audit gets the status of about 5,000 old keys.
+
+These rows lower the two counts of `[aging]` to fit 24 GB of disk, and start with a warm page cache. Each is one run, with an
+empty-state run on the same machine in parentheses.
+
+| Keys | Flows | Disk | Capacity | CPU µs per exchange, at 10,000/s | Resident MiB at start / peak | Move, p50 ms |
+|---|---|---|---|---|---|---|
+| 50 million | 10 million | 3.3 GB | 8,000 (8,000) | 197 (192) | 140 / 686 (117 / 625) | 33 (22) |
+| 300 million | 60 million | 17.4 GB | 8,000 (8,000) | 189 (187) | 315 / 816 (117 / 629) | 35 (43) |
+| The same | | | 6,000 (8,000) | 177 (188) | 327 / 866 (118 / 606) | 38 (13) |
+
+- A key takes **35.6 bytes** of disk at 600 keys per account, and 37.4 at 100. A flow takes 107 bytes of disk. The growth in
+  memory matches the 3.4 bytes of index and filter per flow.
+- A moved account carries its own 120 to 720 records. Its move takes about as long on a store five times as large.
+- 20 GiB of each machine's memory were occupied by a tmpfs file, which left 12 GiB for all eight nodes, the driver and the
+  page cache. The relay's own page cache was not capped at 8 GiB.
+- The records are loaded in key order and a run lasts three minutes, so compaction into the deepest level is not in its
+  steady state. A long-running relay spends more CPU and disk bandwidth on it.

@@ -52,3 +52,5 @@ It passed 30,000 seeds. In 500,000, seed 3,143,948 failed on liveness: an accoun
 was destroyed, and the other refused it for ever, although its archives were far below any quota. The count was the wrong measure.
 The limit is now on their bytes, 8 full timelines, with a count of 64 for the other rows. Deleting the oldest archive would
 never block a recovery, but could delete unread messages that exist nowhere else.
+
+At `ec22a7c`, without read errors and with a weaker check of trimming, the first 1,000,000 seeds passed: 11.7 billion events in about 7 core-hours.
