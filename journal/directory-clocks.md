@@ -26,3 +26,7 @@ The margin was 1%. chrony slews the monotonic clocks by up to 8.3%, and Linux al
 | A margin of 25% | Chosen. A recovery from a vanished relay without a takeover takes 30 h instead of 24.2. |
 
 `clock_slew.rs` finds two homes with the old margin, and none with the new.
+
+## The readings
+
+Each node reads the voters' clocks four times a second at their `address`, and extrapolates the last reading of one that is down. Of two middle values, the median is the one that has not stepped.

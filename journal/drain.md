@@ -119,3 +119,11 @@ On a quiet machine the drain ends after 26 s of its 30, at 2,040 accounts a seco
 The audit failed instead. It read 130 devices a second, and some not within 120 s. A shard's 768 sessions share one connection to the directory, with 32 requests in flight, and each needed two at a round trip of up to 280 ms.
 They timed out in that queue and were repeated. Any process with many sessions would do the same when their home disappears, so the library now merges their lookups, and refreshes a descriptor once for all.
 With that, a whole run of a debug build on a shared machine violated no invariant, and its audit took 48 s. Its drain took 27 s, and it failed only on the bystanders' p99 of 306 ms.
+
+## The scheduler's limits
+
+Accounts that share a destination are offered together, so that their moves share its fsyncs and directory requests.
+After 4 s without a pull, the drain tries the next relay. A destination that has ignored three offers in a row is tried last, and gets one offer at a time.
+
+In a data center, at most 256 moves per partition and 32 per destination are in progress. Both limits grow with the duration of a destination's fastest move, up to 4,096 and 1,024 at 2.6 s,
+which allows each destination about 400 accounts a second. For accounts with 256 KiB of messages or more, the limits are 64 and 32.

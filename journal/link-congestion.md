@@ -52,3 +52,10 @@ fifth of the time since the last message. The price: a device that has been idle
 process, a lost term and any request are noticed as before.
 
 The retry delay grows by an eighth for each failure after the 48th, so a restart is not slower, and the delay stays below a quarter of the outage.
+
+## When a device dials again
+
+| Case | Behavior |
+|---|---|
+| A stalled connection | Stays open until another has logged in. The device asks the directory within a second, and follows a new home or address at once. It dials its home again within 3.5 s, but only if a TCP handshake shows no queue on the path. Further attempts follow within 6 to 30 s if a request waits, and otherwise within 240 s, as does the first if the home answers pings. |
+| Reconnection | Each step of a further login at a single-node home may take 20 s, because all its devices may be waiting. One with a request goes first. |

@@ -104,3 +104,10 @@ The placement of processes mattered more than any change to the code. Without fa
 before, the peers were crowded onto seven cores and the leader's (p99 706 ms at 39,375/s, against 136 to 311 ms).
 
 [replication-failover.md](replication-failover.md) continues with a machine for each node.
+
+## Requests in flight, and their timeout
+
+- Up to eight entries are in flight, and as many requests to each follower, whose [syncs overlap](../docs/storage.md#slow-disks) on a slow disk. A group
+  under 4 KiB waits for all earlier ones.
+- A follower reports each part of a slowly arriving request. A request fails only after no report for four election timeouts,
+  a round trip and 2 s for each MB that the follower must write. Each failure doubles that, up to 20 s.

@@ -102,3 +102,10 @@ openraft purges at start-up only if the log's last id is below the applied one. 
 (3, 2) survived a snapshot at (2, 6). Our index finds entries by position, and returned 11 and 12 for 7 and 8. The log now
 applies Raft's own rule when it opens: unless it contains the checkpoint's last entry, it is discarded. A gap that is already on
 disk is repaired if the checkpoint is still the snapshot. A later checkpoint may hold the wrong entries, so it is reported as damage.
+
+## The models' bounds
+
+One function without I/O, `decide_startup`, makes these decisions, and two stateright models check it. One has elections among
+three or five voters and a learner, and shows that a committed entry is lost without the vote, without the log id, or with
+reports from only a majority, or with an unconfirmed restart record. The other has no elections, and follows a group from its bootstrap to four nodes. Each has
+one rollback; `tests/group` covers removals, forced bootstraps and conversions of a single node.

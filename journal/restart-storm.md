@@ -39,3 +39,8 @@ credit then carried a few messages a second, and the rest queued at the peer.
 
 The second change is within the noise of one run overall. It stays because it lowered the early p99 of all five groups,
 by 30 to 54%.
+
+## When the route cache is written
+
+A node writes the file `route-cache` when it stops, and
+  every 30 s or 150 µs for each route.
