@@ -12,7 +12,7 @@ use crate::support::TestFederation;
 
 #[tokio::test]
 async fn saves_wait_only_for_the_newest_files_after_a_lost_mirror_disk_and_survive_the_next_loss() {
-    let (federation, mut messages) = create_large_store(3).await;
+    let (federation, mut messages) = create_store_with_current_image().await;
     let (mirror_index, image_index, previous) = find_mirrors(&federation).await;
     federation.restart_relay(Fault::DiskErase, mirror_index).await;
     messages.save_messages(3, 500).await;
@@ -26,7 +26,7 @@ async fn saves_wait_only_for_the_newest_files_after_a_lost_mirror_disk_and_survi
 
 #[tokio::test]
 async fn mirror_that_returns_with_its_disk_takes_the_commits_again_without_a_copy() {
-    let (federation, mut messages) = create_large_store(3).await;
+    let (federation, mut messages) = create_store_with_current_image().await;
     let (mirror_index, image_index, previous) = find_mirrors(&federation).await;
     let fault = federation.inject_relay_fault(Fault::ProcessKill, mirror_index).await;
     messages.save_messages(3, 500).await;
@@ -81,19 +81,39 @@ async fn image_with_a_forged_directory_page_is_reported_and_sent_again() {
 /// Starts `relay_count` relays, of which the first holds `STORE_BYTES` of messages and counts as large.
 pub(super) async fn create_large_store(relay_count: usize) -> (TestFederation, MessageLog) {
     let federation = start_with_small_limits(relay_count).await;
-    let mut messages = MessageLog::create(&federation).await;
-    for _ in 0..10 {
-        messages.save_messages(20, STORE_BYTES as usize / 200).await;
-    }
+    let messages = fill_store(&federation).await;
     (federation, messages)
 }
 
-/// Starts `relay_count` relays, of which the first counts as large from 34 MiB.
+/// Like `create_large_store`, but the store counts as large only once it is full. An image that is
+/// taken earlier may lack any share of it, because an image mirror may lag by more than `STORE_BYTES`.
+async fn create_store_with_current_image() -> (TestFederation, MessageLog) {
+    let federation = start_with_threshold(3, 1024).await;
+    let messages = fill_store(&federation).await;
+    let overrides = toml! { mirror.large_store_mib = LARGE_STORE_MIB };
+    federation.get_node(0).update_config(overrides).unwrap();
+    federation.restart_relay(Fault::ProcessKill, 0).await;
+    (federation, messages)
+}
+
+async fn fill_store(federation: &TestFederation) -> MessageLog {
+    let mut messages = MessageLog::create(federation).await;
+    for _ in 0..10 {
+        messages.save_messages(20, STORE_BYTES as usize / 200).await;
+    }
+    messages
+}
+
+/// Starts `relay_count` relays, of which the first counts as large from `LARGE_STORE_MIB`.
 pub(crate) async fn start_with_small_limits(relay_count: usize) -> TestFederation {
+    start_with_threshold(relay_count, LARGE_STORE_MIB).await
+}
+
+async fn start_with_threshold(relay_count: usize, large_store_mib: i64) -> TestFederation {
     TestFederation::start_with(relay_count, |spec| {
         spec.cluster.relays[0].config_overrides = toml! {
             storage.memory_mib = 8
-            mirror.large_store_mib = 34
+            mirror.large_store_mib = large_store_mib
         };
         spec.cluster.directory_config_overrides = toml! { mirror_host.max_relay_count = 0 };
     })
@@ -121,3 +141,4 @@ fn sum_first_mirror_bytes(status: &SourceStatus) -> u64 {
 }
 
 pub(super) const STORE_BYTES: u64 = 40_000_000;
+const LARGE_STORE_MIB: i64 = 34;
