@@ -148,3 +148,7 @@ One run of `8cb0f091`, for 163 core-hours. **No invariant is violated:** all 39.
 3. **Repetitions after flow timeouts are gone.** Relay 0 repeated 8% of its transmissions, against 59%.
 4. **A small relay needs 41% fewer commit groups and only 8% less CPU time.** In a profile of one, the loop has 58%, the thread of the links and the mirror 28%, and the log 14%. Context switches
    alone take 16%, which these virtual machines make expensive.
+
+# With copies that yield to commits
+
+**Question.** Do the two largest relays carry their load once images slow down for delayed commits, and does relay 0 keep its standalone mirror?
