@@ -55,3 +55,56 @@ delay was 15 s, and it had been 14 s before them. Then a machine was cut off, an
 The placement had formed eight closed groups of three machines, because it counted only nodes. So all nine cells of the dead machine depended on the same two, of which one had 40% steal. The other won all three elections, and
 got 42,000 logins. Placement now also minimizes the cells that two machines share, from 9 to at most 2; ties are broken by a hash, because in a fixed order the last machines shared 4. The expected number of cells that two failures stop is the same, but it is now about one each time,
 instead of nine in one case of twelve. The addition had also moved eight leaders, because ties went to the first voter. They now go to a follower.
+
+## With those changes (`4e3a3481`)
+
+`scale/fleet_capacity_6.toml`, `fleet_capacity_24.toml` and `fleet_faults.toml`. The last lost, repeated and reordered none of its 21.8 million messages, and left none unsaved.
+
+| Multiple of 3,125 messages/s for each machine | 1 | 1.5 | 2 | 2.5 | 3 | 3.5 |
+|---|---|---|---|---|---|---|
+| p90 on 6 machines, ms | 204 | 257 | 358 | 409 | 595 | 3,127 |
+| p90 on 24 machines, ms | 221 | 540 | 3,099 | 42,336 | Collapsed | |
+
+With a p90 of 1 s as the limit, capacity grows from 56,250 to 112,500 messages/s: 2.0 times, where 3.5 is required. The 24 machines saved at most 164,000 a second, and 1.08 million of that run's messages
+were unsaved 60 s after its load. The 6 machines had 289,000 handshakes, about what their sessions need.
+
+### Where the time goes
+
+| `fleet_faults.toml` | Measured | Required | Limit |
+|---|---|---|---|
+| Before any change, seconds 10 to 30: p50; p99 of the worst second | 120 ms; 505 ms | p99 100 ms | 8 ms: two commits of a 2 ms round trip and a 0.4 ms sync, and three hops of 1 ms |
+| The quietest seconds, 215 to 222 | 57 ms; 170 to 420 ms | | |
+| Twofold burst of 30 s | 150,000/s saved after its first 5 s; p50 0.3 s, p90 1.4 s | Carried | |
+| Addition (36 s, 8 nodes) and removal (44 s, 9 nodes): longest delay | 84 s | 5 s | 2 s: one cell's logins through one tunnel |
+| A machine is cut off: elections | 2.1 to 2.6 s, won by three machines | | |
+| Its deliveries, which are 8% of all | p90 of all 2.3 s; p99 of all 15 s, and 8 s half a minute later | 99% in 5 s | 3.7 s: an election and those logins |
+| p99 among three other cells, before and after | 115 ms, 131 ms | Unchanged | |
+| CPU for each exchange | 991 µs; 637 µs in the capacity run | | 450 µs, estimated |
+
+| Core time of the fleet's machines | Overall | Median | p90 | Last |
+|---|---|---|---|---|
+| Nodes | 42% | 43% | 46% | 49% |
+| The tunnel and other processes | 15% | 17% | 18% | 21% |
+| Interrupts | 4% | 4% | 4% | 5% |
+| Stolen | 5% | 3% | 10% | 24% |
+| Waiting for a disk | 2% | 2% | 2% | 3% |
+| Idle | 32% | 30% | 37% | 91% |
+
+| A message in one cell, ms | p50 | p90 | p99 |
+|---|---|---|---|
+| Submit: queue; handler | 0.04; 0.1 | 0.4; 1.4 | 18; 26 |
+| Submit: commit | 31 | 150 | 491 |
+| Delivery: queue; handler | 1.3; 0.2 | 15; 4.3 | 89; 44 |
+| Delivery: commit | 39 | 205 | 510 |
+
+The setup took 57, 519 and 30 s for the schedule, the registration and the connections; the last shard needed 75, 524 and 40 s. The directory's leader had 42% steal and no AVX-512; another run registered in 135 s.
+
+### Why the last were last
+
+1. **The machines wait for their tunnels.** A third of the cores is idle while a commit takes 31 ms. At the nominal load a machine sends 90,000 TCP segments a second, the tunnel's own included (measured in the previous run), against 70,000 in the fleet of 6,
+   and congestion began at 100,000 to 130,000. The likely cause of the difference is that a leader's messages spread over 71 links instead of 17, and so share fewer packets *(not confirmed)*. That would also explain the growth.
+2. **One cell's logins can tip a machine into a lasting congestion.** The machine that got a fourth leader retransmitted up to 15,000 segments a second for 100 s, and all its cells were slow. It made only 24,000 handshakes for that cell, so the cause is no
+   longer repeated logins. In the previous run, such machines had sent over a million SYN cookies each, which suggests the path probes of stalled devices *(not confirmed)*. Three machines were affected, and the p99 was seconds for most of the run from the first transfer on.
+
+What stands in the way, in this order: logins after a failover are paced by the leader's CPU and not by its link; a cell sends its peers and its followers a packet for every few messages; and on these hosts steal alone exceeds 100 ms.
+A network with an ordinary packet rate would remove much of that, and has not been tried. Nor has a store of 23 GB been moved, or a fleet been run beside 400 peers.
