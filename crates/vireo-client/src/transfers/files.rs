@@ -107,7 +107,12 @@ impl AttachmentSource for FileSink {
 impl AttachmentSink for FileSink {
     fn append(&self, bytes: &[u8]) -> io::Result<()> {
         let mut file = self.partial.file.lock();
-        let result = file.seek(SeekFrom::End(0)).and_then(|_| file.write_all(bytes));
+        let result = file.seek(SeekFrom::End(0)).and_then(|offset| {
+            file.write_all(bytes)?;
+            let is_sync_due =
+                offset % SYNC_INTERVAL_BYTES + bytes.len() as u64 >= SYNC_INTERVAL_BYTES;
+            if is_sync_due { file.sync_data() } else { Ok(()) }
+        });
         result.map_err(add_path("write", &self.partial.path))
     }
 
@@ -184,3 +189,6 @@ fn check_regular_file(metadata: &Metadata, path: &Path) -> io::Result<()> {
 fn add_path(action: &str, path: &Path) -> impl FnOnce(io::Error) -> io::Error {
     move |error| io::Error::new(error.kind(), format!("cannot {action} {path:?}: {error}"))
 }
+
+/// One sync of a whole large file would delay every other commit on its disk, such as the profile's.
+const SYNC_INTERVAL_BYTES: u64 = 16 << 20;
