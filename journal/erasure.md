@@ -44,3 +44,11 @@ relay serves. Inactive accounts would need a timer each. One paced pass over all
 ## Reports
 
 The design sent the signed envelope as proof. Devices do not keep envelopes, and both homes already have the proof: a flow record and an outgoing flow.
+
+## Costs
+
+One run on an idle machine: a relay of 8 cores with 4.5 million accounts and a standalone mirror, at 15,000 messages/s each way, with rate limits on and 50 suspensions and blocks.
+
+- **The message path: 0.54% of the relay's CPU time,** where 2% is allowed. That is 386 of 71,356 call stacks in 20 s, in a build with frame pointers whose checks and counters were not inlined.
+  Their effect on other code's cache misses is not included. A comparison of two builds cannot resolve 2%.
+- **Commands: at most 120 ms,** process start included, in three rounds of 22 under that load. `suspend --cancel-queued` and `delete` were the slowest. The deleted accounts had few messages, and the list of all accounts was not timed.
