@@ -152,3 +152,26 @@ One run of `8cb0f091`, for 163 core-hours. **No invariant is violated:** all 39.
 # With copies that yield to commits
 
 **Question.** Do the two largest relays carry their load once images slow down for delayed commits, and does relay 0 keep its standalone mirror?
+
+**No to both.** One run of the code of `334572ad`, without profile-guided optimization, for 166 core-hours. No invariant is violated, and the latency criteria fail.
+
+| | `8cb0f091` | `334572ad` |
+|---|---|---|
+| Steady p50 / p99 above the network delay | 91 ms / 52 s | 44 ms / 181 s |
+| Whole run without relay 0: p50 / p90 / p99 | 84 ms / 1.9 s / 19 s | 45 ms / 5.1 s / 99 s |
+| CPU-µs; disk bytes; bytes of images and copies for each exchange | 645; 10,165; 1,496 | 639; 9,576; 948 |
+| Mirror switches; those of relay 0 | 174; 4 | 143; 10 |
+| Machines' time: nodes; tunnel; interrupts; stolen; disk; idle | 32; 17; 5; 11; 3; 32% | 31; 19; 5; 7; 3; 36% |
+
+| Relay | Saved a second | Its cores | Its machine's busy; stolen; idle cores | A submit's commit, p50 |
+|---|---|---|---|---|
+| 0 | 7,800 of about 14,000 | 2.5 | 4.4; 0.7; 2.9 | 197 ms |
+| 1 | 7,600 | 2.1 | 3.5; 2.2; 2.2 | 46 ms |
+| 2 | 8,800 | 2.2 | 4.1; 0.2; 3.6 | 12 ms |
+| 4 | 5,100 | 1.7 | 4.4; 0.1; 3.3 | 7 ms |
+
+The median halved, but less time was stolen too, so the pacing's own gain is not shown. **That images alone fill relay 0's uplink was a wrong guess:** its images and copies fell from 3,818 to 2,242 bytes
+an exchange, and its commits are as slow as before. Its mirror used 0.07 cores, so the time is spent between them. Relay 0's machine spends 1.9 cores outside the relay, and the tunnel has one thread,
+so that is the likely limit *(not confirmed)*. Relay 0 then saves less than relay 2, which has a third of its load: under this overload, goodput is below capacity. The reasons for its ten switches were not kept.
+
+The next test needs only relay 0's machine, its mirror and enough peers and drivers: count its packets by kind of connection, and the tunnel thread's time.
