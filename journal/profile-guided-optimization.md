@@ -22,3 +22,9 @@ a steady state with logins, groups, accounts with settings and three nodes. The 
 
 The costs: a release build takes about 7 minutes instead of 3, the profile adds 1.4 MB to the repository with each update, and a build on Windows needs an option.
 A changed function, or every function under another compiler version, is optimized as without a profile, and nothing reports that.
+
+## Removed: the build crashed
+
+The last commit with the wrapper and the profile is `c214065c`. In its release build, a relay with an erased disk died of SIGSEGV in four demos of four. The fault is a `movaps` to `0xa8(%rsp)`,
+which is not aligned, in `DirectoryClient::execute_request`. That is safe code, so the likely cause is a miscompilation by Rust 1.95. A build of `334572ad` without the profile and with 16 code generation units
+passed that step. CI runs only debug builds, and the benchmarks erased no disk, so neither showed it. Before another attempt, run the system tests on the release build.
