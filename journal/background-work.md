@@ -50,3 +50,18 @@ relay could answer. An account that moves more often than the wait is not collec
 The wait now starts when the relay last lacked a lease or a trusted clock. With the default lease of a day, every outage that is longer
 than the window ends in that state, whatever its cause.
 Three runs that share 2 cores then failed 0 of 18 times, with their data on tmpfs.
+
+## The budgets as built
+
+After each batch of inputs, timers may read and write 512 rows plus as many as the batch has, up to 4,096, and the backlog may serve 256 flows.
+Timer queues take turns. Timers that are not urgent fire once a second in each slot, and the slots at different times.
+
+| Work | Cost |
+|---|---|
+| Expiry | A submit arms one timer for its account. That scans the account's unresolved flows at most twice in a delivery window, and gives each its own timer, which reads only what is due. A key with less than half a window left gets a flow timer at once. |
+| Collection | Scans an account's flows and key records once 32 rows of a table are due, or all of them, and at most 8 times in a window. `Retire` has [credit and backoff](../docs/protocol.md#retiring-a-flow-record). |
+| Trimming | Scans the account's message index and reads no message, unless under a 32nd of the timeline is due. A full timeline reads what it evicts. |
+| Deletion | Each row once |
+| Queues of peers that are unreachable, or have had no credit for a second | Their recipients are looked up in case they have moved: 128 each second for each peer, and about 1,000 for all peers of a partition |
+| Refused flows | Retried by a scan of the peer's queue, with up to 10 s between scans, within the backlog's link credit |
+| An undecided registration, move or recovery | One retry each second. For a move whose source has been silent for a minute, one every 30 s unless a device waits |

@@ -54,3 +54,11 @@ relay could be every new timer. These options were compared on arguments too.
 | A scan that must not omit a row | Omitting an outbox row would reorder or lose a message. | If as many rows are readable as the account counts, none is in the block. |
 | Timelines have no filters, so one new block hid all older entries in its range | Filters cost space and time on every relay. | `get_immutable` skips the block: a retained entry has only one value. |
 | An unacknowledged entry blocks a move | A gap makes the healthy destination report damage, and devices still stop there. Automatic replacement destroys a message after `EMFILE`, or on a leader whose followers have it. | The operator replaces it with `Reset`, which every version 1 client shows as a possible loss. |
+
+## What a damaged block hides
+
+The unit of damage is one message body or one 4 to 8 KiB block. A damaged block also hides the older rows that it may have
+replaced or deleted, except timeline entries. Timers, queues and lists continue with every other row, including those written
+later. A scan that must be complete, as for an outbox or a move, fails in the block's key range unless the account's counters
+show that no row is missing. They can show that for a timeline, and for up to 1,024 rows (4 MiB) of queued messages, incoming
+flows or blocked senders.

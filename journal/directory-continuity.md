@@ -40,3 +40,17 @@ The first run on real processes still registered nobody: an invite-only relay lo
 | Keep it as the last resort | Chosen at first, and [removed later](directory-absent-relays.md). Removing it needs starts, switches and takeovers during the first stage, and those need most of the holds that skipping has. |
 
 A standby move is refused in both states, by voiding its release, because a dishonest former home can hold a standby route that the user never used.
+
+## The conditions in full
+
+An account leaves its home in three ways. A recovery that the home has not acknowledged needs the end of its lease. A takeover seals its mirrors. A move commits only at the request of
+the relay that holds the release. So a directory that may lack decisions, during a repair or [after a restart](../docs/directory.md#after-a-restart-of-all-nodes), can still do this, from 3 s after its election:
+
+| Decision | Condition |
+|---|---|
+| Extend a lease | The relay has got a receipt of the current term, has then committed ✓, and has then found its lease valid ✓. It is admitted and not taken over. |
+| Read a register, or commit a move that the user has requested ✓ | The caller and the home ✓ are *continuous*. Each has extended its lease, and has renewed it in its own leadership term before, so that its receipt covers every answer that it has got. During a repair, each has reported its routes instead ✓, which it does 4 s after its snapshots. |
+| Register an account | The caller is continuous, and the device states that its key signs no other first route ✓, as every registration on a WebSocket of protocol version 4 does. |
+| Abort a move | The destination is continuous too ✓. During a repair, the registers already show the epoch that voids earlier releases, and a fence from before it ends once its destination is continuous ✓. |
+
+No account is reported as unregistered meanwhile, and no drain, takeover or recovery proceeds. A relay of release ae6e30d is never continuous. A fence waits if its home has restarted since it began.

@@ -92,3 +92,39 @@ One relay with 12,000 devices, three peers and 200 messages/s each way, captured
 
 The devices alone take 5.3, of which pings, their pongs and the ACKs of those are about 1.5, so 6 in all needs rarer pings. Letting a verdict wait for the next delivery to its peer would save an estimated 0.7,
 but the recipient's home does not know whether the sender waits for it. At the peak rate, all nodes together use 3.0 packets a message on loopback.
+
+## The loop as built
+
+Accounts fall into 16 slots by their id. A node runs one *partition* for each core, rounded up to a power of two and at most 16. Each
+is the only writer of its slots, and has a thread whose event loop also serves the WebSockets of its accounts and reads some of the peer links.
+Each *tick* of the loop has four steps:
+
+1. Release the outputs, in order, of the commits that are durable on the disk and a mirror, or on a Raft quorum.
+2. Read and write the sockets. A socket gets one write for all of its frames, and a frame from a peer goes to its account's partition.
+3. Check the [tags](../docs/protocol.md#tags) of the waiting inputs, verify the other signatures in one batch, and run the core's handlers, which read and write an ordered key-value view and return outputs.
+   After 20 ms, as when reads wait for the disk, the rest is left for the next tick.
+4. Hand the writes to the group commit, which all partitions share. The loop does not wait for it.
+
+A tick starts as soon as there is work, but above 4,000 inputs a second for each partition it waits up to 4 ms for 64 inputs. Loops that share a thread under concurrent
+load wait until the next commit group is due, for up to 16 ms. Only a release and its writes run meanwhile.
+
+Accounts take turns in a partition's queues of requests, of deliveries and verdicts, and of backlog. Other requests overtake other accounts' submits. A submit gets `overloaded` once submits
+have waited 2 s, or occupy 6 MiB for its account or 24 MiB for the partition. From then on, until the queue is short again, the partition
+admits the submits that have waited longest since their device's first refusal, up to 5 a second for each device, and tells the others when to return.
+
+All loops share one thread until it is 60% busy for 100 ms, and again after 2 s below 0.3 cores. Loops that are 70% busy wait a quarter as long for a tick, and each
+keeps to one core if the process has exactly one for each. The threads of the log, the mirrors and Raft ask Linux for short time slices, so that they preempt the loops.
+Handshakes, HTTP requests and the directory client share one further thread until it is 70% busy for 100 ms. They then move to a pool with one thread for each core,
+and return after 2 s below 0.4 cores.
+
+| A batch that | Commits |
+|---|---|
+| Answers a request other than a submit, or serves a device that has had a submit answered in the last 50 ms | At once; under concurrent load, 4 ms after the previous group |
+| Saves, transmits or pushes any other message | The same, but 16 ms while the group has less than 8 KiB |
+| Records an outcome that a device waits for | At once; under concurrent load, within 20 ms |
+| Records an acknowledgement that a device waits for | Within 50 ms |
+| Appends for accounts without a session, or records other outcomes and acknowledgements | Within 250 ms, on each of the two homes |
+
+Batches grow with load, so the cost per message falls as a relay gets busier. Raft replicates write
+batches, not commands, so only the leader runs the handlers. A failed fsync stops the
+node. A handler that reads damaged data has no effect and answers `data_damaged`.

@@ -57,3 +57,53 @@ their shared proxy thread had stalled. That thread also starts nodes, and `pre_e
 fork the whole test process, one at a time. Moving the wait to a blocking thread had hidden this once, for the test bed's own starts only.
 With `setpriv --pdeathsig` in front of the node, the standard library uses `posix_spawn`. The 349 system tests then took 110 s instead of
 418 s (one run each, 32 cores shared with other work).
+
+## Failures reported for related systems
+
+Each is kept as a test. Names are in `testing/system/`; paths are in `testing/workloads/small/`.
+
+| Failure | Test |
+|---|---|
+| Acknowledgement while writes fail | `disk_faults::full_disk_…`, `failed_fsync_…` |
+| A duplicate blocks later messages | `delivery::concurrent_submissions_…`, `peer_guards::senders_home_can_repeat_…` |
+| A cancelled request stalls the timeline | `delivery::send_on_a_closed_connection_…` |
+| A key is recorded without its message | `delivery::send_interrupted_…`, `quotas::send_refused_…`, `moves::fence_times_out_…` |
+| Acknowledgement before the sync | `delivery::acknowledged_messages_…`, `move_crashes::activated` |
+| A restored backup reissues a prekey | `restored_home` |
+| Quota usage never falls | `quotas::mailbox_usage_…` |
+| A failed move cannot be retried | `move_crashes`: 6 steps, 4 parties, SIGKILL and power loss |
+| The former home stays active | `moves::former_home_…` |
+| One account's data is imported into another | `moves::consecutive_and_concurrent_…`, `peer_guards::export_of_one_account_…` |
+| A move stalls without a status | `moves::move_from_an_unreachable_home_…` |
+| One message per round trip | `distant_peer.toml` |
+| A recovering peer is overloaded | `recovering_peer.toml` |
+| Backoff grows without limit | `delivery::delivery_resumes_after_…` steps the wall clocks by six days; `vireo-transport` tests the cap |
+| Occasional failures grow the queue | `peer_guards::backlog_drains_…` |
+| A flipped bit loses records silently | `disk_faults::flipped_bit_…`, `random_bit_flip_…` |
+| Unread messages are evicted | `quotas::full_mailbox_…`, `idle_device_…` |
+| Collection deletes an import | `move_crashes::collection_without_the_directory_…` |
+
+`device_guards` and `peer_guards` check that invalid logins, routes, envelopes and exports are refused and change nothing.
+
+## The test with several devices
+
+`cargo test -p vireo --test devices` checks the library's promise on plaintexts. Each seed runs two or three accounts with up to seven
+devices, each a process with its own clock and network, against three shared relays. It draws 50 overlapping actions: sends, kills,
+backups and restores, links, imports, revocations, moves, recoveries, clock steps of up to 400 days, and silent or slow links down to
+32 kbit/s or with a 2 s round trip. One relay is paused for 3 s in every 10. The other two take turns: one is killed and restarted, and the other is killed,
+taken over and brought back. The checker allows nothing for those faults. A seed fixes the draws, not the timing.
+
+| Rule | Requirement |
+|---|---|
+| Shown or reported | An accepted message is shown to the recipient or reported to the sender, unless a user destroyed its only copy. Those cases are counted. |
+| Every device, both sides, repair ends | Each active device that passed a message's position shows it, or both accounts have a failure entry. |
+| Failure has a cause | Each failure follows from a restore, a removed device or a recovery that can have affected that message. `already_read` needs an earlier reading. |
+| Shown once, authentic content, gapless positions, stable history | No device repeats, invents, skips or changes an entry. |
+| No history, revocation | A new device gets no acknowledged message through a repair or a restored outbox. A revoked one shows nothing later. |
+| Key reuse | No two envelopes at the relays share a message key, or a ratchet key and chain index. |
+| No deleted plaintext, last edit, revision has a cause | Further messages are edited, deleted or disappear. Their plaintext leaves the files of every active device, nothing else is erased, and after the faults all devices show the last edit. |
+| Groups | Every account writes to one group, and another group has a guest that is added and removed. Each member shows a message once or the sender has its failure, the guest gets nothing from before or after, and the views converge. |
+| Device changes | Each device has entries for the devices added after it. |
+| Service resumes, no further repair, whole conversation | After the faults, one round of messages is shown everywhere. The next needs no repair, and is copied to the sender's other devices. |
+
+Each run also corrupts one history in 28 ways and requires the checker to fail. A failing seed writes `target/tmp/devices-SEED.log`.

@@ -59,3 +59,15 @@ The retry delay grows by an eighth for each failure after the 48th, so a restart
 |---|---|
 | A stalled connection | Stays open until another has logged in. The device asks the directory within a second, and follows a new home or address at once. It dials its home again within 3.5 s, but only if a TCP handshake shows no queue on the path. Further attempts follow within 6 to 30 s if a request waits, and otherwise within 240 s, as does the first if the home answers pings. |
 | Reconnection | Each step of a further login at a single-node home may take 20 s, because all its devices may be waiting. One with a request goes first. |
+
+## The rules as built
+
+A relay counts its machine's link as congested for 30 s after its connections to other nodes have lost 2% of their packets within 2 s, or
+after none has been acknowledged. It ignores the tenth of the addresses with the most loss, so one address alone cannot cause this state.
+
+| Traffic | While the link is congested |
+|---|---|
+| Refusals for lack of capacity | Ask for a retry after 1 to 30 s, at random |
+| Sessions | Stay open although commits stall. The relay pings or closes a silent one only after 10 minutes. |
+| Copies to a mirror | Start again at 32 kB/s after each loss, and double every 2.5 s, unless new messages wait for them |
+| Speed tests, read-backs and optional switches of mirrors | Wait |

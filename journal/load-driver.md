@@ -149,3 +149,25 @@ changes every schedule, and so every comparison with earlier runs.
 
 The report names the relays behind the tail from counts by pair of homes. Percentiles by relay alone were not enough: each peer of a failed large relay
 has over 1% of infinite samples too, and the latency without a set of relays cannot be derived from them.
+
+## How a run works
+
+The coordinator starts the nodes, applies the faults and samples each node. The accounts are divided among *shards*:
+single-threaded processes that each derive the whole schedule from the workload, and drive and check their own accounts.
+After the audit, the sender's and the recipient's shard exchange their record of each message.
+
+- Latency starts at the scheduled send time, so it includes the driver's own lag and the client library's queueing.
+- A payload is its message ID and random bytes. Sent and received messages are compared by key and by a 64-bit hash of
+  the payload, the sender, the device and the recipient.
+- Without faults and device events, and with a delivery window of a day or more, a shard with up to 2 million messages signs them during the setup.
+  Their keys are then older than their send times by the rest of the setup.
+- Accounts are registered through the client API, with every signature check and directory commit.
+- Each sending device fetches its [tag keys](../docs/protocol.md#tags), as it would have on earlier days. Before every 20th message of the load it drops the key of the recipient's home, so that
+  this home verifies the signature and issues the key again.
+- The drain ends when no operation is pending, every online device has its messages, no fault is active and every relay
+  reports an empty outbox. The audit does not rely on that report. It gives up on a relay that has not answered for two
+  periods of 120 s, or that delays one of its six steps beyond a shard's `--audit-step-timeout-s`, and counts its messages as unreadable.
+- Core limits are CPU affinity masks. The driver, the directory, standalone mirrors and the fault proxy stay off the cores of a relay that has several to
+  itself, if that leaves them half of the machine.
+- More than 64 nodes on one machine run at a lower priority (`nice -n 10`), so that their bursts do not delay the driver.
+- [testing.md](../docs/testing.md) describes how faults and delays are applied.

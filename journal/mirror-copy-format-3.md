@@ -88,3 +88,21 @@ A relay still confirmed nothing until a mirror had a whole image. That took 3.5 
 | A second mirror that gets only images | The files since its last image | A place in the register for a mirror without a log |
 
 The last one keeps today's rule and adds no state to an account, and [was built](image-mirrors.md).
+
+## Images as built
+
+An *image* (copy format 3) is the store's own immutable files at one checkpoint. A mirror gets one once its log has five times the store and 32 MiB, so images add a fifth
+to the commits. It gets one earlier when it lacks room, or at 1.25 GiB of log if the relay has no image mirror. It sends only the files that the mirror lacks, in *packs* of up to 256 files. The last pack describes the image, and its label names the others; an image
+counts only while all of them are present. A pack is sent again once a third of it is deleted, so a copy has at most 1.5 times the store, the log, and the next image's new files.
+
+A pack consists of pages of 8 KiB, each encrypted and authenticated by itself under the pack's id and its index. That id is the hash of the pack's list of files, and of their checksums, so a mirror can present no other or older page.
+The relay verifies each file's checksum while it sends it. `testing/simulator/tests/restore_on_demand.rs` checks these conditions of a [restore on demand](../docs/restore.md#serving-during-a-restore), and that each is needed:
+
+- A read or an upload of a missing page waits. A compaction merges only the levels above the first missing page.
+- A marker file lists each file until its pages are durable. A start takes all pages of those for missing.
+
+The relay keeps every pack and segment until its restore ends. An exporter does not trust the files, so it converts them to rows with a decoder of its own, and needs room for both.
+
+A segment's *image mirror* is in no quorum. The relay seals its earlier segments before it reuses or reads their packs, and adopts a new boot id only while the register shows its own segment.
+When it takes the commits, the mirror that it replaces becomes the image mirror, and so keeps its copy. A relay serves during a restore only if another mirror than the image's is complete and takes the commits,
+and discards a partial store only if the last segment's mirror is. `testing/simulator/tests/image_mirror.rs` checks these rules.

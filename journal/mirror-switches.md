@@ -44,3 +44,37 @@ A budget alone, with the old threshold, spent its whole fifth on whole parts (0.
 
 `mirror_failover.toml` had a save of 4.4 and 5.2 s in two runs, against 1.5 allowed. The mirror restarted every 280 ms, and the relay stayed with it. The likely cause is that each boot reported the progress of a large frame before its write
 failed, so that each failure counted as a first one, which earns a redial. Only an answered append now resets the count. One run then took 132 ms.
+
+## The thresholds as built
+
+While it can save nothing and finds no such mirror, room for 1.25 times its store suffices, and so does a draining mirror that holds its copy. A relay that finds a mirror only on its own machine confirms nothing, and `vireo admin status` says so.
+For a test federation, `peers.allow_same_machine_mirror` permits such a mirror if there is no other; `doctor` then warns. Two nodes are on different machines if their
+`/etc/machine-id` or their kernel's boot id differs; they exchange only digests of those.
+
+With `mirror.count` above 1, the mirrors are either all directory nodes or none, because other mirrors cannot [export](../docs/takeover.md) what
+a directory node also stores. A relay prefers `mirror.quorum` other mirrors to the full count of directory nodes, and `doctor` warns of the shortfall.
+
+A relay first dials a mirror again whose connection is closed, or silent for 0.4 s. It leaves the mirror at once if that refuses the connection or a commit, and
+after 0.8 s plus a round trip if it shows no progress. Recent long commits extend that time to three times the longest, up to 8 s; their weight halves
+every 10 s. New commits resume on the next mirror while the older data is copied to it.
+
+The relay also moves, without a pause, when its store outgrows the mirror, when that is [draining](../docs/drain.md), or when it ranks below another. A nearer one must
+halve the round trip and save 10 ms. After four switches in two hours, each further one doubles the wait for such a move. The log gives the reason of each switch.
+
+If the old mirror was only unreachable, that copy starts after up to 5 s. A mirror that returns with its data before the copy is complete
+gets only the commits that it has missed, and becomes the mirror again.
+
+If the mirrors answer that their copy is erased or damaged, or are declared lost, the relay confirms nothing until one has a complete copy again.
+Mirrors that do not answer count only for the segments in which they form a quorum and that no other has lost, and for older data only if the first segment is among those.
+The relay continues without a copy only if its own store is damaged too, or if the quota refuses the copy.
+
+A commit is *slow* if it waits over 100 ms plus a round trip for a mirror. The mirror is slow if a commit has waited 8 s for it, whatever bytes arrive, or if its time with slow
+commits, less a third of the other time, reaches 3 s plus 5 s for each GB of the store. From the second switch in 10 minutes, each doubles that. The relay then races another mirror
+against eight slow commits, the last with as many bytes as are waiting, and switches if that is three times as fast in each. Its own slow link or processor therefore causes no
+switch, and a [congested link](../docs/operations.md#a-congested-link) not even a test. It avoids a slow mirror for a minute, or an hour the second time, and
+returns to a slow or silent one only after a test.
+
+If a mirror's address changes, a start accepts another node with its key only if that holds its copy.
+
+A switch needs the directory. A relay that reaches no mirror confirms nothing, so its devices keep their messages, and
+`/readyz` says why. A store that was written without a mirror serves once its first copy is complete.

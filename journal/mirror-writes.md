@@ -46,3 +46,15 @@ Trimming the log needs a whole new checkpoint first, so a fixed threshold such a
 relay therefore counts each byte of log twice. It also subtracts what it has sent since the last offer, because it can fill a small quota between
 two offers. The store's size cannot decide when to resume, because deletions reach it only with a compaction; a relay at its quota replaces the checkpoint
 periodically instead.
+
+## The quota as built
+
+Each mirrored relay has room reserved to double its copy, up to an equal share of the quota. Beyond that it must leave an eighth of its
+size free, so the largest is refused first. Unfinished uploads count. A mirror disconnects a revoked relay within about 5 s, and keeps its copy.
+
+Near the quota a relay behaves as on a nearly full disk: new messages and accounts wait, while reads and deletions continue. It keeps room for
+its next checkpoint and about a quarter of its share, and replaces the checkpoint early, so saving resumes by itself once users have read their mail.
+`doctor` reports that state. A quota or free space that falls, or another relay that grows, leaves it the room that it was offered, up to half of a small copy or a quarter of
+a large one. Only that lets a mirror exceed a lowered quota, or use its reserve of free space: down to half of a relay's, or to 32 MiB. A restore works from a mirror whose volume is full or read-only.
+
+Within `max_bandwidth_mbit_s`, commits and the pages for which a request waits precede checkpoints and restores, and only a relay above an equal share waits.

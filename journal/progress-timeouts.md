@@ -74,3 +74,25 @@ is readable before it has seen any event. A peek after the `ClientHello` works.
 The old home could dial back, but it is gone in a recovery, and a destination that cannot dial cannot ask it. The directory can always
 be asked, since the commit needs it. The check is in the core's placement, not in the API, because a refusal there could contradict a move
 that has already committed.
+
+## Peer links as built
+
+Only the receiver knows that bytes arrive, because socket buffers accept megabytes. So it repeats `Credit`, at most every 50 ms,
+while a frame is arriving in parts or while messages arrive ahead of its `Pong`. *Silence* is time in which a request or a `Ping`
+is followed by no byte at all. The last two rows below add 1.25 times the connection's shortest round trip.
+
+| After silence, a relay | Peer with one node | Replicated peer |
+|---|---|---|
+| sends `Ping` | 2 s | 250 ms |
+| dials every node for 3 s with `FailoverHello`, and keeps the connection unless another node accepts | | 1 s, doubled after each false alarm |
+| closes the connection | 8 s | 8 s, or when that dial fails |
+
+A link that carries over 16 kbit/s is also pinged every 250 ms, which measures its queues in both directions. Three times the longest
+recent ping, or the age of an unanswered one, is the link's *transit time*, up to 30 minutes. The timeouts of deliveries, pulls, exports
+and key queries add it, so nothing is repeated while it is on its way. The 20 s limit on a [fence](../docs/protocol.md) does not.
+
+Unanswered requests are repeated on each new connection. Otherwise a delivery is repeated only if the peer has answered a later one, after 10 s, the transit time and twice the longest
+recent reply time. A peer that answers nothing gets one flow again every 10 s, and all after two minutes.
+
+After a failed attempt the delay doubles from 100 ms to 10 s, with jitter. The peer's connection or the
+operator ends it. A decommissioned peer is not dialed for its receipt. An idle link carries no frames and closes after 10 minutes.

@@ -62,3 +62,17 @@ alternating runs:
 | One worker of the multi-threaded runtime | 1,481, 1,586, 1,639 |
 | A partition yields only if it has input, and keeps one timer (no gain, not kept) | 1,379, 1,607, 1,579 |
 | That, on the single-threaded runtime (only the runtime is kept) | 1,618, 1,709, 1,706 |
+
+## Credits as built
+
+- **Between peers.** The receiver divides a budget of 16 MiB every 250 ms: three quarters in proportion to each peer's recent
+  traffic, in which a live byte counts as 64 of backlog, and one quarter equally among the active peers.
+  No window is below 48 KiB. On fewer than four cores, both sizes shrink in proportion.
+- **Within a link.** Backlog may fill three quarters of the window, and live traffic may always use a quarter
+  beyond it. While both wait for credit, backlog gets a quarter of the bytes. Within each class, the waiting partitions take turns of 256 KiB.
+  The receiver handles live deliveries first. Large move chunks have
+  their own queue, from which one is written between two writes of other frames, a move's last chunk first.
+- **A peer that ignores its credit** is not read while its unprocessed frames exceed twice its granted credit plus 256 KiB.
+  The recent deliveries to that peer add up to 4 MiB for their verdicts. A delivery counts until it is durable, and any other frame until it is handled.
+- **A peer that stops reading** gets no further deliveries once 2 MiB are unwritten. Other frames are dropped past 8 MiB,
+  and move chunks past 64 frames. The messages stay in the outbox on disk.

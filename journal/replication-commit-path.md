@@ -107,7 +107,7 @@ before, the peers were crowded onto seven cores and the leader's (p99 706 ms at 
 
 ## Requests in flight, and their timeout
 
-- Up to eight entries are in flight, and as many requests to each follower, whose [syncs overlap](../docs/storage.md#slow-disks) on a slow disk. A group
+- Up to eight entries are in flight, and as many requests to each follower, whose [syncs overlap](../docs/storage.md) on a slow disk. A group
   under 4 KiB waits for all earlier ones.
 - A follower reports each part of a slowly arriving request. A request fails only after no report for four election timeouts,
   a round trip and 2 s for each MB that the follower must write. Each failure doubles that, up to 20 s.

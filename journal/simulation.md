@@ -54,3 +54,69 @@ The limit is now on their bytes, 8 full timelines, with a count of 64 for the ot
 never block a recovery, but could delete unread messages that exist nowhere else.
 
 At `ec22a7c`, without read errors and with a weaker check of trimming, the first 1,000,000 seeds passed: 11.7 billion events in about 7 core-hours.
+
+## What a seed covers
+
+A seed runs the production state machines of 2 to 4 relays, their leases and the directory, with
+simulated devices, disks, clocks and network. It selects its own subset of faults: loss, duplication,
+reordering and replay of packets; one-way partitions; power loss; pauses; clock steps; slow and full
+disks; read errors; cache misses; stale directory replicas; directory elections; drains, also by relays that are not closing; and a destroyed relay. Accounts move, recover and block each other
+meanwhile, with delivery windows from 1 s. Storage, Raft, TLS and signatures are not part of it.
+
+P4 is checked after every event. So is *account control*: a hop is offered, goes to an open relay from a closing one or from a cell of the same fleet, clears no claim and
+defeats no route of the account's own. Once faults stop, every message must resolve, every move must end, no account with a standby policy may remain on a draining relay, and
+all deduplication state must be collected (key and queue rows are exempt in seeds with a recovery). A seed replays exactly. A campaign fails if any of the
+protocol rules never fires. The tests run 4,000 seeds. [performance/faults.md](../docs/performance/faults.md#simulation) lists the long campaigns.
+
+## The model checker's bounds
+
+`vireo-sim exhaustive` searches every order of events with [stateright](https://www.stateright.rs), on
+the same handlers and checkers: one flow, whose sender and recipient move between two relays. A *tick*
+advances one relay past every timeout and one delivery window. A *fault* is a crash, a repeated packet or
+a delayed directory response; loss and reordering are unbounded. Each column is an option of the command. No state within these
+bounds violates a promise:
+
+| Messages | Sender moves | Recipient moves | Recoveries | Ticks | Faults | States at `194d888` |
+|---|---|---|---|---|---|---|
+| 1 | 1 | 1 | 0 | 1 | 0 | 1,382,136 |
+| 1 | 1 | 1 | 0 | 0 | 1 | 189,276 |
+| 2 | 1 | 1 | 0 | 0 | 0 | 7,579,780 |
+| 1 | 2 | 1 | 0 | 0 | 0 | 63,470 |
+| 1 | 1 | 2 | 0 | 0 | 0 | 52,667 |
+| 1 | 1 | 1 | 1 | 0 | 0 | 66,985 |
+| 1 | 0 | 1 | 0 | 1 | 1 | 376,138 |
+| 1 | 1 | 0 | 0 | 1 | 1 | 342,870 |
+| 1 | 0 | 1 | 0 | 2 | 0 | 251,741 |
+| 1 | 1 | 0 | 0 | 2 | 0 | 249,690 |
+| 2 | 0 | 0 | 0 | 3 | 1 | 12,310,131 |
+
+`--invalid-message-count` adds a device that [tags an invalid signature](../docs/protocol.md#invalid-envelopes), `--old-relay` a relay of version 3, and `--invented-route-count`
+a peer that invents an unsigned route. `tests/model.rs` checks those, each with its mutants.
+
+With offers there are three relays, of which any may close, and moves and recoveries go to any of them:
+
+| Messages | Recipient offers | Closing relays | Recipient moves | Recoveries | Ticks | Faults | States at `8ac4128` |
+|---|---|---|---|---|---|---|---|
+| 0 | 1 | 1 | 1 | 1 | 0 | 1 | 2,201,605 |
+| 1 | 2 | 2 | 1 | 0 | 0 | 0 | 900,730 |
+| 0 | 1 | 1 | 1 | 0 | 1 | 0 | 52,594 |
+
+## Mutants
+
+The core's `mutants` feature, which only the simulator enables, adds deliberate defects (`cargo run -p vireo-sim -- --mutant NAME`); a release build
+contains none. `cargo test -p vireo-sim` requires the simulator or the model checker to catch each.
+
+| Mutants | Caught as |
+|---|---|
+| `no-cancelled-check`, `no-previous-key-check`, `append-after-expired-key`, `no-flow-floor-check`, `no-probe`, `retire-on-timer`, `expire-transmitted`, `transmit-while-fenced` | P1 |
+| `no-skipped-key-check`, `cumulative-delivered`, `cumulative-cancelled` | P1, only by the model checker with `--skip-count` |
+| `no-destination-probe` | P1, only by the model checker with `--outdated-routes` |
+| `move-omits-flow-records`, `move-omits-last-key`, `move-omits-transmitted` | P1 |
+| `unfence-on-timeout`, `trust-unconfirmed-sender`, `barrier-overtakes-claims` | P4 |
+| `move-omits-key-records`, `reply-before-sync` | a saved key that the home does not know |
+| `cache-uncommitted-route` | a message that never resolves |
+| `export-without-offer`, `hop-outranks-own-route` | account control |
+| `keep-overtaken-import` | a move that never ends |
+
+`exhaustive --directory-mutant NAME` removes one of the directory's conditions for a hop. The model checker catches `open-source`,
+`closing-destination`, `pending-claim` and, with `--fleet`, `unlisted-source`, `unlisted-destination` and `other-fleet` as account control, and `void-release` as P4.

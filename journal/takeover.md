@@ -81,3 +81,22 @@ the same threads as the exporter's users, is late. Four one-core relays on tmpfs
 
 The stricter rule meets 100 ms, but would need 7 minutes for 200,000 accounts. The chosen one spends about 5 s on reaching its rate. The restore
 before the export is not paced, and a destination's load is not observed.
+
+## The rules in full
+
+The simulator finds a violation without any condition that is marked ✓.
+
+1. **Deposit.** A relay gives the directory the key of each segment that it appends. A new segment has a new key.
+   If a directory node stores the segment, the key is masked with a secret that only the fallback exporters get. Each encrypts that for itself in the signed offer that the directory stores.
+2. **Start.** The directory raises the epoch of the mirror register, so that the relay cannot switch mirrors ✓. It grants the relay no lease and refuses its register operations.
+3. **Seal** (`sealing`). The exporter seals the last segment ✓, after which the relay confirms nothing. With a quorum of k of n mirrors, it needs n−k+1 that have not
+   restarted ✓, or any n−k+2, unless the relay's disk is declared lost. The restored store must contain the relay's last receipt.
+4. **Recorded tail.** A mirror whose source has had no connection for 10 s seals the segment ✓ and, unless it has restarted ✓, records its tail at the directory. It may then restart.
+5. **Epoch.** Each change of the exporter, the first and the last included, raises the fence epoch of all the relay's accounts, as an `AbortMove` of each would. A
+   release is therefore valid in one epoch ✓, and a destination discards an import of an earlier one ✓, from one value of the register ✓.
+6. **Export** (`exporting`). The exporter runs the relay's state machines without a lease, so they serve only moves, and [drains](../docs/drain.md) them. It signs the releases, and the register names it
+   as the source. It releases only accounts whose register names the relay as home, and commits no route to the relay ✓. A claim commits at once. After a restart it restores the store again.
+7. **Return** (`returning`). A start of the relay ends the takeover; a running relay starts again by itself. It serves nothing ✓ until it has compared each of its accounts with the directory, and has removed
+   those ✓ that have a later route ✓.
+
+The new home of a recovering account holds its claim back ✓, and [tries a move](../docs/protocol.md#move) first.
