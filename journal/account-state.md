@@ -54,3 +54,37 @@ identifies it, so the checker can match stored envelopes to messages without tru
 | Messages are encrypted for no device, some without a report | About 2% | A check for a restored outbox also marked new messages. It was removed: losing a message is worse than repeating one to a newer device. |
 
 A library without failure notices passed 100 seeds, because no message waited at a relay long enough to be lost. With the paused relay it fails 3 of 300.
+
+## Device lists as built
+
+A sender fetches the recipient's device list when it starts and every minute while it sends, and also learns it from each
+message that it receives. If the recipient's home does not answer within 1.5 s plus a round trip, it goes on with the stored list.
+
+A link code holds only public keys. The approving device lists it and sends it, through the
+account's own timeline, its pending repairs, the ids of its last 100,000 messages, and a copy of its Olm keys and sessions. The new device only receives on the copy, for 30 days.
+A sender with a stale list encrypts for the old device, which the copy can read until the old device's next ratchet
+step reaches the sender; that same message carries the new list.
+If the approving process ends after it has listed the device, the next one sends the rest. Both sides give up 5 minutes after the code has expired; the device then stays
+listed until it is linked again or revoked.
+
+A revocation makes inherited keys useless. The revoking device lists a new Olm identity key with it, and each other device with the account key does so at its next login or
+within 2 minutes. A client that sees the new key starts new sessions, which need its secret whichever prekey the home hands out. The secret is derived from the
+device's signing key and the revoked device's id, so an earlier backup has it too. A device still reads messages for its first key, its listed one and those of the last 64 revocations that it has seen.
+
+A [recovery](../docs/recovery.md) signs a new list. It keeps the devices of the old home's list, if that arrives within 5 s plus five round trips and is
+newer than the profile's and the directory's, and `account recover` prints them. A device that is not active in that list cannot recover, except
+through an exported key. A profile remembers the last 1,024 revocations that it has seen for each account, and never
+encrypts for those devices, whatever a later list says. A device with the account key that has seen a revocation repeats it at
+its next login if a recovery has undone it.
+
+A revocation and a recovery give their list to the directory, and fail if it has not stored that within 20 s; the change is in effect nevertheless. Every device that has such a
+list repeats that daily, and when it replaces its identity key.
+
+A list's version starts at 1, and after a recovery at 2^48 + 2^24 × the incarnation, so it outranks every list that only a lost home had.
+A device with the account key signs a recovered account's list again if its version is lower. Link codes, stored keys and
+the deletion of keys use a relay's clock, never the device's.
+
+The device that adds or removes another sends its account a notice, which is a `devices_changed` entry on every device; a link is a
+`device_linked` entry. Each device also reports any change of the home's list that had no notice, at each `synchronize` and every 2 minutes.
+
+An exported account key, with the blocks, the standby preferences and the closure of that time, is encrypted with ChaCha20-Poly1305 under Argon2id (64 MiB, 3 passes, 4 lanes).

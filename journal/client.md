@@ -90,3 +90,15 @@ from a sender that had seen the revocation. Keeping only the recovering device w
 every other device its profile in every recovery. Instead the client asks the old home, profiles remember revocations
 (profile format 3), and the revoking device repeats its revocation. Treating an omitted device as revoked was rejected:
 a recovery from an outdated profile omits devices that nobody revoked.
+
+## Connections as built
+
+| Topic | Behavior |
+|---|---|
+| Timeouts | A connection is stalled after `request_timeout` (10 s) plus a round trip in which no byte progressed. Consecutive timeouts double this, up to 20 s. |
+| A stalled connection | Stays open until another has logged in. The device asks the directory within a second, and follows a new home or address at once. It dials again within 3.5 to 240 s, [depending on the path and on waiting requests](link-congestion.md#when-a-device-dials-again). |
+| Pings | After 38 to 48 s of silence. A session has a second, idle connection to a [replicated relay](../docs/replication-rules.md#failover). |
+| Retries | After up to 3 s in the first minute of an outage. The delay then stays below a quarter of its length, and ends at three attempts an hour. A new message, or `retry_now`, restarts it at 3 s. Any other request shortens only the current delay. Connections that end within their first message double it. |
+| Uploads | Recipients share the connection by bytes, and a short message goes first. It waits for the message that is being sent, or for about 0.25 s plus a round trip. |
+| Downloads | The timeline arrives in order, so a short message waits for earlier ones. |
+| Clock | Message keys use the home's time, read at each login and every 10 minutes, and never the device's wall clock. Only the check of a CA-issued certificate, the schedule of route lookups and the time of a provisional key use that. |

@@ -30,3 +30,12 @@ The margin was 1%. chrony slews the monotonic clocks by up to 8.3%, and Linux al
 ## The readings
 
 Each node reads the voters' clocks four times a second at their `address`, and extrapolates the last reading of one that is down. Of two middle values, the median is the one that has not stepped.
+
+## A relay's clock as built
+
+**Clocks.** No safety rule depends on a wall clock; [leases](../docs/recovery-rules.md#leases-and-claims) depend on the rate of monotonic ones. A relay whose clock is over 5 minutes from the
+directory's suspends submits, expiry and collection, so a clock step leaves no lasting damage. The time that it
+stores, tells devices, and uses for tokens and invites is then extrapolated, on a monotonic clock, from when the two clocks last agreed.
+If they never did since it started, it answers `unavailable`. A step of both clocks by over 10 minutes has the same effect until it has lasted 5 s for each hour of its size,
+at most 10 minutes, or the relay restarts. It is then taken as a correction, so give the directory its own time source.
+For one delivery window, also across restarts, a forward step that the relay has seen counts toward no message's deadline and no device's idle time.

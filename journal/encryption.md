@@ -35,3 +35,19 @@ waits in the profile's outbox instead.
 
 A code shown by the old device must be a secret that grants a login, and it stays valid if that device crashes before
 withdrawing it. A code shown by the new device holds only public keys. It is longer (about 180 characters).
+
+## Sessions as built
+
+- A device publishes 100 signed one-time prekeys, refills them when a quarter are used, and has one fallback key.
+  It stops refilling while it holds 4,000 unused secrets, and deletes old ones only when it has read its timeline a delivery window and a day later.
+- A sender uses the session that it used last, to send or to receive. Simultaneous first messages leave two valid sessions.
+- A profile cannot know whether it is a restored backup. So an opened client sends only under ratchet keys that it has
+  generated itself: it continues a session if a ratchet step is due, and otherwise starts a new one. No ratchet key or message
+  key is used for two contents. With each device, a profile keeps 16,384 sessions on which it has sent and 128 others. A message on a deleted one needs a [repair](../docs/encryption.md#repair).
+- If the previous session is still unanswered, the new one is *transient*: the peer does not reply on it, and both ends keep only the last two.
+- Olm skips at most 2,000 messages of a chain. A sender therefore starts a new session after 1,991 messages without
+  a reply, from the stored fallback key if the recipient's home is down. Any number of messages may expire.
+- A sender uses a fallback key, or an unanswered session started from it, for 30 days after learning it. A device replaces
+  its own after 31 days plus the delivery window, when it has read its whole timeline, and keeps the previous key until the next rotation.
+- A ratchet step commits in the SQLite transaction that stores its envelope or its history entry, before anything is
+  transmitted or acknowledged.

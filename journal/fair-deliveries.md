@@ -28,3 +28,13 @@ of which the recipient's home refused the first and found seven out of order. It
 
 The messages that are in flight behind the first refusal are still sent again. The recipient's home could keep them, but it refuses
 exactly when it lacks memory or disk space.
+
+## Senders' shares of a timeline
+
+In these conditions, a delivery needs a sender that has fewer than 1,024 messages in the timeline, with fewer bytes than its share.
+So heavy senders wait first, and their messages stay in their outboxes.
+
+| The timeline | A sender's share |
+|---|---|
+| Has reached its quota with unread entries | 1/16 of what is left of a reserve beyond the quota. The reserve is a quarter of the quota, more below 4 MiB, and at most half of the outbox quota. Its second half is for senders that the account has written to within the delivery window. |
+| Is over half of the free space less 64 MiB, under 256 MiB are free, and the sender has another home | 1/64 of the free space, less the message. Free space is what the disk and the mirrors can store before they count as full. A sender beyond it ends the retention of the entries that all devices have acknowledged, and continues while its unread messages are within it. |

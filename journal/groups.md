@@ -162,3 +162,20 @@ The seeded device scenarios found one fault in their first run: a message that c
 
 **Not provided.** A sender can give different members different content. After a theft, a chain heals only at its rotation. Records have no forward secrecy; the profile
 holds them anyway. Relays see who gets the same body.
+
+## The bodies as built
+
+Each sending device has one Megolm session (a *chain*) for each group, which wraps only content keys. Every member gets an envelope of its own, whose signature authenticates the sender.
+Its extension has a *label*, encrypted under a hash of the content key: the group, the message's key, the digest and possibly the chain's key.
+
+| Body | For | Content key | Associated data |
+|---|---|---|---|
+| Chain | the members whose listed devices all have the chain | one Megolm message, in the extension | sender, device and message id |
+| Shared | the other members; the label has the chain's key at an unused index | an Olm message for each device | the same |
+| Single | a repair, or a repetition after a restore or a recovery | likewise | flow and message key |
+
+- A sender starts a new chain after any removal, departure or revocation that it sees among the members, after 100 messages, after 7 days, and when it finds that it was restored.
+- An opened client gives out only a chain that it has started, and uses none for a message whose audience lacks a later member.
+- After a gap in its timeline, a device holds a group's messages until the owner or two members confirm its records: at most 5 minutes after one has, or the delivery window.
+- A receiver advances a chain past each message. A linked device inherits none, and requests the messages that were unread at the link.
+- A device with the account key sends each new device list to the members of its groups. A sender fetches the lists of the members that it has blocked. An admin's list also voids what the revoked device signs from then on.

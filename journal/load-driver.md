@@ -171,3 +171,19 @@ After the audit, the sender's and the recipient's shard exchange their record of
   itself, if that leaves them half of the machine.
 - More than 64 nodes on one machine run at a lower priority (`nice -n 10`), so that their bursts do not delay the driver.
 - [testing.md](../docs/testing.md) describes how faults and delays are applied.
+
+## Details that the workload format leaves open
+
+- Preload messages have no lost responses, resubmissions or replies. A criterion that names their stream ignores `interval_s`.
+- A criterion takes `streams` only for a message metric, and `cohorts` only for a move or catch-up metric.
+- Round trips and download limits start with the load phase, except that mirror connections always have their round trips.
+- The clock tolerance includes the driver's clock, whose offset is 0, and 1 ms for the resolution of a message key.
+- A message whose outcome is missing because a relay did not answer the audit fails the run as `readability`, apart from
+  lost messages (`exactly_once`) and pending ones (`resolution`).
+- A device that cannot read to its home's newest position in the audit violates invariant 5. A home that serves an older
+  route version than the account's last completed move violates invariant 6.
+- A probe is repeated each second while the former home answers with a retryable refusal, such as `moving`.
+- Hops of one account from different `[[moves]]` entries run one after the other; the wait counts as move duration.
+- A negative metric value counts as 0. Verdicts are exact; reported values have three significant digits.
+- A violated invariant makes a run fail even if it is also invalid or incomplete. So does a node that exceeds its memory
+  limit or exits without a fault.

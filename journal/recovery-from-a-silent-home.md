@@ -32,3 +32,11 @@ The claim is stored at the destination, not on the device, because a recovery mu
 
 A user who runs the command *after* the takeover finds a healthy new home, and the claim discarded the mail that had just been saved.
 A hop that the device has not seen therefore makes the recovery a move too.
+
+## The delays as built
+
+With `MoveOrRecover`, B also stores a recovery for v+1 and a delay. The recovery replaces the move, before step 4 only, once A is
+decommissioned, A's rows are damaged, or the delay has passed and the copy is idle. A copy that progresses gets one more hour.
+It is idle after 60 s and the link's transit time without a chunk; before the first chunk, after 30 s, or 5 s if A is unreachable. Only time in which B has served and heard from the directory counts.
+B then asks the directory for the claim delay again, and waits that much longer, once, unless A commits.
+The delay does not end while the move waits for B's disk or peer port. B compares `estimated_bytes` only after the copy has met a full disk.
