@@ -12,5 +12,5 @@
 
 **Result.** Refuted for ordinary merges: they read the other tables' lists one at a time. The last merge of a sweep holds 32 bytes for each reference.
 
-The largest relay of the brief keeps about 1.9 billion entries for the default 24 hours. Assuming 25 bytes in a table and 500 in a blob file for each, that is 760 tables and 15,000 files, or 0.4 GB of its 16 GiB.
+The largest relay of the target federation keeps about 1.9 billion entries for the default 24 hours. Assuming 25 bytes in a table and 500 in a blob file for each, that is 760 tables and 15,000 files, or 0.4 GB of its 16 GiB.
 The figure grows with the square of the stored messages, so it would be 3 GB at 3 TB of bodies. That size was not run. Nothing was changed; `docs/storage.md` states the cost.
