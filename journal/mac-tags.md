@@ -91,3 +91,10 @@ The driver's devices fetch their keys during the setup, and drop that of the rec
 
 On a quiet machine, `comparison/steady.toml` went from 2,407, 2,620 and 2,394 messages per CPU-second at `ae6e30d` to 4,136, 3,911 and 3,910 at `73495560`. That build also has the write-back store, the
 cached rows and the event loop, so **the gain of the tags alone has not been measured.** To measure it, run the driver of `ae6e30d`, which sends no tags, and the current one against the same relay binary.
+
+## Invalid envelopes as built
+
+A former home's copy may have a tag. The probe excludes that home until the flow record is retired. So an account that has answered such a probe, or has come from version 3, answers `Refused` to an invalid signature in a flow's first message, whatever its tag.
+
+This probe's key holds the sender's rank, so the answer to an earlier probe does not count. A relay of version 3 would expire such an envelope without
+a probe, so a move to one waits until it is resolved. `admin accounts` shows that cause.
