@@ -71,6 +71,9 @@ def run_script(name: str, log_path: Path) -> int | None:
     """Returns the script's exit code, or `None` after a timeout."""
     script_path = str(SCRIPT_DIRECTORY / name)
     command = [*ISOLATION_COMMAND, sys.executable, "-c", BOOTSTRAP_PROGRAM, script_path]
+    node_log_path = log_path.resolve().with_suffix(".nodes.log")
+    node_log_path.unlink(missing_ok=True)
+    environment = os.environ | {"PYTHONUNBUFFERED": "1", "VIREO_NODE_LOG_FILE": str(node_log_path)}
     with tempfile.TemporaryDirectory(prefix="") as directory, log_path.open("wb") as log:
         # One script runs a relay as another user.
         os.chmod(directory, 0o755)
@@ -78,7 +81,7 @@ def run_script(name: str, log_path: Path) -> int | None:
             result = subprocess.run(
                 command,
                 cwd=PROJECT_DIRECTORY,
-                env=os.environ | {"TMPDIR": directory, "PYTHONUNBUFFERED": "1"},
+                env=environment | {"TMPDIR": directory},
                 stdin=subprocess.DEVNULL,
                 stdout=log,
                 stderr=log,

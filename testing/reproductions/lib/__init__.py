@@ -5,6 +5,8 @@ import sys
 import traceback
 from collections.abc import Iterator
 from contextlib import contextmanager
+from pathlib import Path
+from subprocess import CalledProcessError
 
 
 @contextmanager
@@ -14,6 +16,16 @@ def report_assertions() -> Iterator[None]:
         yield
     except AssertionError as error:
         sys.exit(f"the promise is broken: {error}")
+
+
+def save_diagnostics(error: object, node_logs: Iterator[Path]) -> None:
+    """Adds a failed command's output to `error`, and appends `node_logs` to VIREO_NODE_LOG_FILE."""
+    if isinstance(error, CalledProcessError):
+        error.add_note(f"{error.stdout}{error.stderr}")
+    with open(os.environ.get("VIREO_NODE_LOG_FILE", os.devnull), "ab") as output:
+        output.writelines(
+            f"----- {path}\n".encode() + path.read_bytes() for path in sorted(node_logs)
+        )
 
 
 def report_setup_failure(*exception_info: object) -> None:

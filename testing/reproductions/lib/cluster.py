@@ -11,6 +11,8 @@ from functools import cache
 from pathlib import Path
 from typing import Any, Self
 
+from . import save_diagnostics
+
 Record = dict[str, Any]
 
 
@@ -101,7 +103,7 @@ class Cluster:
             raise
         return self
 
-    def __exit__(self, *_: object) -> None:
+    def __exit__(self, _type: object = None, error: object = None, *_: object) -> None:
         for process in self.processes:
             process.terminate()
         for process in self.processes:
@@ -109,6 +111,7 @@ class Cluster:
                 process.wait(15)
             except subprocess.TimeoutExpired:
                 os.killpg(process.pid, signal.SIGKILL)
+        save_diagnostics(error, self.root.glob("cluster/*/node.log"))
         self.directory.cleanup()
 
     def start_process(self, *arguments: str) -> int:

@@ -17,6 +17,8 @@ from collections.abc import Callable
 from pathlib import Path
 from typing import Any, Self
 
+from . import save_diagnostics
+
 Record = dict[str, Any]
 Result = subprocess.CompletedProcess[str]
 DIRECTORY_PORT, PEER_PORT, MIRROR_PORT, API_PORT = 27400, 27410, 27420, 27443
@@ -222,9 +224,10 @@ class Federation:
             raise
         return self
 
-    def __exit__(self, *_: object) -> None:
+    def __exit__(self, _type: object = None, error: object = None, *_: object) -> None:
         for node in self.nodes:
             node.kill_process()
+        save_diagnostics(error, self.root.glob("*.log"))
         shutil.rmtree(self.root, ignore_errors=True)
 
     def allocate_host(self) -> str:
