@@ -25,13 +25,18 @@ impl VoterClocks {
         self.origins.retain(|address, _| addresses.contains(address));
     }
 
+    /// Returns the last result of [`Self::compute_median`], advanced to `uptime`.
+    pub fn extrapolate_median(&self, uptime: Duration) -> Option<Timestamp> {
+        self.median_origin.map(|origin| origin + uptime)
+    }
+
     /// Returns the median of the other voters' clocks and `own_time`. Of two middle values, it is
     /// the nearer one to the last median, because the other may just have stepped.
     pub fn compute_median(&mut self, own_time: Timestamp, uptime: Duration) -> Timestamp {
         let mut times = Vec::from_iter(self.origins.values().map(|&origin| origin + uptime));
         times.push(own_time);
         times.sort_unstable();
-        let previous = self.median_origin.map_or(own_time, |origin| origin + uptime);
+        let previous = self.extrapolate_median(uptime).unwrap_or(own_time);
         let [lower, upper] = [(times.len() - 1) / 2, times.len() / 2].map(|index| times[index]);
         let median = std::cmp::min_by_key(lower, upper, |time| time.0.abs_diff(previous.0));
         self.median_origin = Some(median - uptime);

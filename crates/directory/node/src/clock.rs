@@ -21,11 +21,15 @@ pub(crate) struct MedianClock {
 
 impl MedianClock {
     pub fn new() -> Self {
-        Self { clocks: Arc::default(), start_time: Instant::now() }
+        let mut clocks = VoterClocks::default();
+        clocks.compute_median(Timestamp::now(), Duration::ZERO);
+        Self { clocks: Arc::new(clocks.into()), start_time: Instant::now() }
     }
 
+    /// A step of this node's clock has no effect until a poll has compared it with the other voters'.
     pub fn read_time(&self) -> Timestamp {
-        self.clocks.lock().compute_median(Timestamp::now(), self.start_time.elapsed())
+        let median = self.clocks.lock().extrapolate_median(self.start_time.elapsed());
+        median.expect("the constructor computes a median")
     }
 
     /// Returns how far this node's clock is ahead of the median.
@@ -43,6 +47,8 @@ impl Service {
     pub(crate) async fn monitor_clocks(&self, client: DirectoryClient) -> Infallible {
         let (MedianClock { clocks, start_time }, mut was_wrong) = (&self.clock, false);
         loop {
+            // Read first, so that the list below has every voter that joined before a step.
+            let (own_time, own_uptime) = (Timestamp::now(), start_time.elapsed());
             let members = self.get_status().map(|status| status.members).unwrap_or_default();
             let voters = members.into_iter().filter(|member| member.is_voter);
             let mut addresses = Vec::from_iter(voters.map(|member| member.address));
@@ -55,6 +61,7 @@ impl Service {
                     let uptime = reading.received_at.duration_since(*start_time);
                     clocks.record_time(reading.address, reading.time, uptime);
                 }
+                clocks.compute_median(own_time, own_uptime);
             }
             let (offset_ms, is_wrong) =
                 (self.clock.read_offset_ms(), self.clock.is_own_clock_wrong());
