@@ -11,6 +11,11 @@ and needed the directory for another change during the cut. It saved nothing unt
 The mirror seals the segment, and reopens it only if most relays lack the directory too: a relay that alone lacks it may have been taken over. So the workload fails whenever a switch
 has put a cut-off relay on a mirror that one of its other faults hits within 7 s of the cut. Six runs at a load average of 140 passed.
 
-The workload and its checker are unchanged. `relay_that_alone_lacks_the_directory_saves_after_a_restart_of_its_mirror` is the expected failure.
+**Fix.** There were two causes.
 
-Status: tried and not fixed
+- A restarted mirror sealed its resumed segment as soon as the directory answered *the mirror*, to make the relay switch. Now the relay switches by itself, once it sees another boot id and reaches the directory. The mirror still seals for a relay of ae6e30d.
+- After a mirror's reboot, only witnesses without the directory counted. One that reaches it is at most 2 s behind, so it is the better witness of a takeover, and now counts. A rebooted *relay* still needs an outage.
+
+The mirror model already had both behaviours: `SealResumed` is optional, and a reopening needs no witness there (mutants `ReopenOnlyUnsealed` and `ReopenWithSyncedLog`).
+
+**Tests.** `relay_that_alone_lacks_the_directory_saves_after_a_restart_of_its_mirror`, for a kill and a power loss. The workload and its checker are unchanged.

@@ -187,7 +187,6 @@ async fn relay_serves_reads_while_every_write_of_its_only_mirror_fails() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "the relay saves nothing")]
 async fn relay_that_alone_lacks_the_directory_saves_after_a_restart_of_its_mirror() {
     let federation = TestFederation::start_with(2, |spec| {
         spec.cluster.directory_config_overrides = toml! { mirror_host.max_relay_count = 0 };
@@ -195,11 +194,20 @@ async fn relay_that_alone_lacks_the_directory_saves_after_a_restart_of_its_mirro
     })
     .await;
     let mut messages = MessageLog::create(&federation).await;
-    let _outage = federation.inject_relay_fault(Fault::LookupOutage, 0).await;
+    federation.wait_for_descriptors().await;
+    let status = wait_for_status(federation.get_node(0), |_| true).await;
+    let outage = federation.inject_relay_fault(Fault::LookupOutage, 0).await;
+    for fault in [Fault::ProcessKill, Fault::PowerLoss] {
+        messages.save_messages(1, 20).await;
+        federation.restart_relay(fault, 1).await;
+        // Long enough for the mirror to read the register.
+        tokio::time::sleep(Duration::from_secs(2)).await;
+    }
     messages.save_messages(1, 20).await;
-    federation.restart_relay(Fault::ProcessKill, 1).await;
-    let result = timeout(Duration::from_secs(8), messages.save_messages(1, 20)).await;
-    assert!(result.is_ok(), "the relay saves nothing");
+    federation.remove_fault(outage).await.unwrap();
+    // Only a segment of the mirror's current boot can be exported without `declare-lost --disk`.
+    wait_for_status(federation.get_node(0), |next| next.switch_count > status.switch_count).await;
+    messages.assert_survives_erasure(&federation).await;
 }
 
 #[tokio::test]

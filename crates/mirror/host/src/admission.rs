@@ -1,14 +1,15 @@
 //! Which clients may connect, and which segments they may write.
 
 use std::collections::VecDeque;
+use std::convert::Infallible;
 use std::rc::Rc;
 use std::time::Duration;
 
-use tokio::time::{Instant, timeout};
+use tokio::time::{Instant, sleep, timeout};
 use tokio_util::sync::CancellationToken;
 use vireo_protocol::directory::{Admission, Consistency};
 use vireo_protocol::mirror::{MirrorRefusal, MirrorRegister, SegmentHandle};
-use vireo_protocol::{Blob, RelayId};
+use vireo_protocol::{Blob, MIRROR_PROTOCOLS, RelayId};
 use vireo_transport::Accepted;
 
 use crate::connection::serve_connection;
@@ -60,6 +61,7 @@ impl Service {
         if !self.is_authorized(source).await {
             return tracing::debug!(relay = %source, "refused a mirror connection");
         }
+        let is_old_release = MIRROR_PROTOCOLS.get_version(accepted.alpn_name()) < Some(4);
         let closing = CancellationToken::new();
         self.update_connections(source, |connections| {
             // The oldest connection may belong to a process that has lost power.
@@ -71,11 +73,24 @@ impl Service {
         tokio::select! {
             biased;
             () = closing.cancelled() => {}
+            never = self.seal_resumed_segments(source), if is_old_release => match never {},
             result = serve_connection(&self, source, accepted.stream) => if let Err(error) = result {
                 tracing::debug!(relay = %source, "closed a mirror connection: {error:#}");
             },
         }
         self.update_connections(source, |_| closing.cancel());
+    }
+
+    /// A source of release ae6e30d leaves a resumed segment only when it is sealed, and needs the
+    /// directory for that.
+    async fn seal_resumed_segments(&self, source: RelayId) -> Infallible {
+        while self.disk.borrow().rules.has_resumed_segment(source) {
+            sleep(MAX_REGISTRATION_AGE).await;
+            if self.read_register(source, Consistency::Linearizable).await.is_some() {
+                self.disk.borrow_mut().rules.seal_resumed_segments(source);
+            }
+        }
+        std::future::pending().await
     }
 
     /// Returns the register of `relay`, if the directory answers. Closes the relay's connections

@@ -18,7 +18,6 @@ pub(crate) async fn run_maintenance(service: &Service) -> anyhow::Result<Infalli
     tokio::select! {
         result = maintain_files(service) => result,
         never = poll_registers(service) => Ok(never),
-        never = seal_resumed_segments(service) => Ok(never),
         never = check_files(service) => Ok(never),
         never = record_silent_tails(service) => Ok(never),
     }
@@ -86,19 +85,6 @@ async fn poll_registers(service: &Service) -> Infallible {
                 }
             }
         }
-    }
-}
-
-/// Waits until the directory answers, so that the sources can switch to segments of this boot.
-async fn seal_resumed_segments(service: &Service) -> Infallible {
-    let find_source = || service.disk.borrow().rules.find_resumed_source();
-    loop {
-        if let Some(source) = find_source()
-            && service.read_register(source, Consistency::Linearizable).await.is_some()
-        {
-            service.disk.borrow_mut().rules.seal_resumed_segments();
-        }
-        sleep(MIN_REGISTER_INTERVAL).await;
     }
 }
 

@@ -168,16 +168,16 @@ impl Mirror {
         Ok(last_index)
     }
 
-    /// Returns the source of any resumed or suspended segment.
-    pub fn find_resumed_source(&self) -> Option<RelayId> {
+    /// Returns whether `source` has a resumed or suspended segment.
+    pub fn has_resumed_segment(&self, source: RelayId) -> bool {
         let mut handles = self.open_handles.iter().chain(&self.suspended_handles);
-        handles.find(|(_, handle)| handle.boot_id != self.boot_id).map(|(key, _)| key.0)
+        handles.any(|(key, handle)| key.0 == source && handle.boot_id != self.boot_id)
     }
 
-    /// Makes the sources of the resumed and suspended segments switch to new ones.
-    pub fn seal_resumed_segments(&mut self) {
+    /// Makes `source` switch from its resumed or suspended segment to a new one.
+    pub fn seal_resumed_segments(&mut self, source: RelayId) {
         let boot_id = self.boot_id;
-        self.retain_handles(|_, handle| handle.boot_id == boot_id);
+        self.retain_handles(|key, handle| key.0 != source || handle.boot_id == boot_id);
     }
 
     /// Keeps the next process from resuming the segments of `source`, unless it writes to them again.

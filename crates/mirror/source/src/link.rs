@@ -65,6 +65,8 @@ pub(crate) struct LinkState {
     pub has_answered: bool,
     /// Whether the connection has just been lost, and the first new dial is still open.
     pub is_redialing: bool,
+    /// Whether the segment names another boot of the mirror, which cannot certify its tail in a takeover.
+    pub has_restarted: bool,
     /// `None` while the mirror's room is unknown.
     pub usage: Option<CopyUsage>,
 }

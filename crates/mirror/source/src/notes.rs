@@ -132,6 +132,7 @@ impl MirrorSource {
                 delay = RETRY_DELAY;
                 continue;
             };
+            link.state.lock().has_restarted = clock.boot_id != link.handle.boot_id;
             while let Ok(next) =
                 self.replace_note(&mut connection, link, &clock, node, pipeline).await
             {
@@ -168,8 +169,7 @@ impl MirrorSource {
             if timeout(interval, connection.responses.receive_arrival()).await.is_ok() {
                 return Err(MirrorError::UnexpectedResponse);
             }
-            let report = self.options.directory.create_report(self.options.key.to_id());
-            if Instant::now() >= due_at || report.is_none_or(|report| !report.reaches_directory) {
+            if Instant::now() >= due_at || !self.reaches_directory() {
                 return connection.exchange_note(MirrorRequest::ReadNote).await;
             }
         }

@@ -10,6 +10,7 @@ use vireo_protocol::mirror::{
     LogPosition, MirrorRegister, MirrorRequest, MirrorResponse, Reopening, Segment, SegmentHandle,
     SegmentMirror,
 };
+use vireo_protocol::node_query::SnapshotReport;
 use vireo_storage::read_uptime_ms;
 
 use crate::client::{Connection, MirrorError};
@@ -45,12 +46,14 @@ impl MirrorSource {
     ) -> Option<ReopenedSegment> {
         let (epoch, segment) = (register.epoch, register.segments.last_mut()?);
         let (mut previous, descriptors) = (None, node.list_stored_descriptors());
+        let is_cut_off = |report: &SnapshotReport| !report.reaches_directory;
         let (note, clock_offset_ms) = loop {
             let current = self.find_note(segment, file_id).await;
             let is_unchanged = current.as_ref().map(|(note, _)| note) == previous.as_ref();
             match current {
                 Some(current)
-                    if is_unchanged && self.confirm_outage(descriptors.clone(), epoch).await =>
+                    if is_unchanged
+                        && self.confirm_segment(descriptors.clone(), epoch, is_cut_off).await =>
                 {
                     break current;
                 }
@@ -146,7 +149,8 @@ impl MirrorSource {
             sleep(OUTAGE_INTERVAL).await;
             let register = self.writer_records.register_file.get_register()?;
             let descriptors = self.options.descriptors.list_descriptors();
-            if !self.confirm_outage(descriptors, register.epoch).await {
+            // A witness that reaches the directory knows each decision that preceded the mirror's reboot.
+            if !self.confirm_segment(descriptors, register.epoch, |_| true).await {
                 continue;
             }
             let synced_index =

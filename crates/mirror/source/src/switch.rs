@@ -37,6 +37,8 @@ pub(crate) enum SwitchReason {
     ExpiredLog,
     #[error("only a new segment lets a former mirror delete its copy after an abandoned switch")]
     Abandoned,
+    #[error("a mirror has restarted")]
+    Restarted,
     #[error("a mirror is draining, or is on this machine")]
     Surplus,
     #[error("commits wait for a copy of which the image mirror has most")]
@@ -163,7 +165,8 @@ impl Supervisor<'_> {
                 let excess_count = self.count_excess_switches(IMPROVEMENT_WINDOW);
                 let delay = IMPROVEMENT_BACKOFF.compute_delay(excess_count);
                 let Ok(_guard) = catch_up_lock.try_lock() else { continue };
-                let is_urgent = self.source.progress.lock().status.is_copy_missing;
+                let is_urgent = self.source.progress.lock().status.is_copy_missing
+                    || self.has_restarted_mirror();
                 if (is_urgent
                     || self.switch_times.front().is_none_or(|time| time.elapsed() >= delay))
                     && let Some(switch) = self.open_better_mirrors().await?
@@ -234,6 +237,9 @@ impl Supervisor<'_> {
             SwitchReason::ExpiredLog
         } else if (config.quorum..working_mirrors.len()).contains(&candidates.len()) {
             SwitchReason::Surplus
+        } else if self.has_restarted_mirror() {
+            candidates = working_mirrors.clone();
+            SwitchReason::Restarted
         } else if self.has_abandoned_switch() {
             candidates = working_mirrors.clone();
             SwitchReason::Abandoned
@@ -352,6 +358,12 @@ impl Supervisor<'_> {
             Ok(result.map_err(|reason| self.source.set_wait_reason(reason)).ok())
         };
         Ok(tokio::try_join!(open_mirrors, self.check_register())?.0)
+    }
+
+    /// Without the directory, the resumed segment continues.
+    fn has_restarted_mirror(&self) -> bool {
+        self.source.list_links().iter().any(|link| link.state.lock().has_restarted)
+            && self.source.reaches_directory()
     }
 
     /// A mirror deletes nothing while it has a segment that may still be proposed.

@@ -17,12 +17,19 @@ use vireo_transport::Dialer;
 use crate::MirrorSource;
 
 impl MirrorSource {
-    /// Returns whether half of a sample of the relays in `descriptors` reach no directory either, and
-    /// the newest snapshot of any lets the writer of the register's `epoch` continue.
-    pub(crate) async fn confirm_outage(
+    /// Returns whether a renewal of the lease has just succeeded.
+    pub(crate) fn reaches_directory(&self) -> bool {
+        let report = self.options.directory.create_report(self.options.key.to_id());
+        report.is_some_and(|report| report.reaches_directory)
+    }
+
+    /// Returns whether half of a sample of the relays in `descriptors` send a report that `is_counted`,
+    /// and the newest snapshot of any lets the writer of the register's `epoch` continue.
+    pub(crate) async fn confirm_segment(
         &self,
         descriptors: Vec<Signed<RelayDescriptor>>,
         epoch: u64,
+        is_counted: fn(&SnapshotReport) -> bool,
     ) -> bool {
         let (relay, directory) = (self.options.key.to_id(), &self.options.directory);
         let own_report = directory.create_report(relay);
@@ -36,14 +43,14 @@ impl MirrorSource {
             requests.push(self.fetch_report(descriptor));
         }
         let reports = Vec::from_iter(join_all(requests).await.into_iter().flatten());
-        let outage_count = reports.iter().filter(|report| !report.reaches_directory).count();
+        let report_count = reports.iter().filter(|report| is_counted(report)).count();
         let federation = directory.get_federation().id;
         let snapshots = reports.into_iter().chain(own_report).filter_map(|report| report.snapshot);
         let newest = snapshots
             .filter(|item| (item.federation, item.relay) == (federation, relay))
             .filter(|item| item.verify(federation).is_ok())
             .max_by_key(|item| item.sequence);
-        2 * outage_count >= sample.len()
+        2 * report_count >= sample.len()
             && newest.is_some_and(|item| is_segment_current(&item, epoch))
     }
 

@@ -188,8 +188,8 @@ impl World {
         for mirror in 0..self.mirrors.len() {
             actions
                 .extend([false, true].map(|is_stale| Action::DeleteUnlisted { mirror, is_stale }));
-            let resumed_source = self.mirrors[mirror].rules.find_resumed_source();
-            actions.extend(resumed_source.map(|_| Action::SealResumed { mirror }));
+            let is_resumed = self.mirrors[mirror].rules.has_resumed_segment(RELAY);
+            actions.extend(is_resumed.then_some(Action::SealResumed { mirror }));
             if self.bounds.mirror_restart_count > 0 {
                 actions.push(Action::RestartMirror { mirror });
                 disks.push(Disk::Mirror(mirror));
@@ -316,7 +316,9 @@ impl World {
                 self.reboot_mirror(mirror, has_old_disk)?
             }
             Action::Reopen { machine, slot } => self.reopen_link(machine, slot)?,
-            Action::SealResumed { mirror } => self.mirrors[mirror].rules.seal_resumed_segments(),
+            Action::SealResumed { mirror } => {
+                self.mirrors[mirror].rules.seal_resumed_segments(RELAY)
+            }
             Action::Start { machine } => self.start_process(machine)?,
             Action::Seal { machine, slot } => self.seal_mirror(machine, slot)?,
             Action::Restore { machine, is_partial } => self.restore_store(machine, is_partial)?,
