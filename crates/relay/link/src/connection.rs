@@ -6,6 +6,7 @@ use vireo_protocol::Receipt;
 use vireo_reliability::ProgressReporter;
 
 use crate::FrameCompactor;
+use crate::chunks_in_transit::ChunksInTransit;
 use crate::credit::{ReceiveCredit, SendCredit};
 use crate::liveness::Liveness;
 
@@ -22,6 +23,7 @@ pub(crate) struct Connection {
     pub send_credit: SendCredit,
     pub receive_credit: ReceiveCredit,
     pub liveness: Liveness,
+    pub chunks_in_transit: ChunksInTransit,
     /// The last of this relay's own receipts that it has sent.
     pub sent_receipt: Option<Receipt>,
     /// None while the connection has protocol version 3.
@@ -44,6 +46,7 @@ impl Connection {
             send_credit: SendCredit::default(),
             receive_credit: ReceiveCredit::new(window_bytes),
             liveness: Liveness::new(now, round_trip),
+            chunks_in_transit: ChunksInTransit::default(),
             sent_receipt: None,
             compactor: None,
             progress_reporter: ProgressReporter::default(),

@@ -4,6 +4,7 @@
 //! same [`Link`]. Times are durations since any fixed instant of a monotonic clock.
 
 mod budget;
+mod chunks_in_transit;
 mod compaction;
 mod connection;
 mod credit;

@@ -152,7 +152,7 @@ const CLOSE_TIMEOUT: Duration = Duration::from_secs(8);
 const FAILOVER_TIMEOUT: Duration = Duration::from_secs(1);
 const PING_INTERVAL: Duration = Duration::from_millis(250);
 /// Less traffic than `BUSY_BYTES` in `BUSY_PERIOD` (16 kbit/s) builds no queue and causes no ping.
-const BUSY_BYTES: u64 = 8 << 10;
+pub(crate) const BUSY_BYTES: u64 = 8 << 10;
 const BUSY_PERIOD: Duration = Duration::from_secs(4);
 /// The ping that is unanswered when a request is sent, the one behind the request, and the one
 /// whose `Pong` is behind the reply.

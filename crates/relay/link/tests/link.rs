@@ -36,11 +36,12 @@ fn create_link(index: u8) -> Link {
     Link::new(Duration::ZERO, RelayId([index; 32]), RelayId([1 - index; 32]), WINDOW_BYTES)
 }
 
+/// Chunks of different sizes belong to different transfers.
 fn create_chunk(byte_count: usize) -> LinkFrame {
     let rows = vec![Row { key: vec![0; byte_count].into(), value: None }];
     let result = PullResult::Chunk(Chunk { rows, estimated_bytes: 0, release: None });
     let account = AccountId([0; 32]);
-    let reply = PullReply { account, transfer_id: 0, chunk_index: 0, result };
+    let reply = PullReply { account, transfer_id: byte_count as u64, chunk_index: 0, result };
     LinkFrame::Message(PeerMessage::PullReply(reply))
 }
 
@@ -357,4 +358,21 @@ fn pull_that_is_repeated_during_a_dial_is_sent_once() {
         link.handle_connection(6 * SECOND, Origin::Dialed, 2 * SECOND, PROTOCOL_VERSION).unwrap();
     let frames = link.poll_transmit(id, || None);
     assert_eq!(frames.iter().filter(|frame| **frame == pull).count(), 1);
+}
+
+#[test]
+fn chunk_is_sent_again_only_after_its_first_copy_has_arrived() {
+    let mut pair = Pair::connect(140_000, 2 * STEP);
+    // The `Pong` for this frame's `Ping` arrives after the first copy of the chunk was queued.
+    pair.send_frame(0, create_chunk(10_000));
+    pair.run_step();
+    for _ in 0..13 {
+        pair.send_frame(0, create_chunk(240_000));
+        pair.run_for(SECOND);
+    }
+    pair.run_for(60 * SECOND);
+    assert_eq!(pair.sides[1].incoming.len(), 2);
+    pair.send_frame(0, create_chunk(240_000));
+    pair.run_for(15 * SECOND);
+    assert_eq!(pair.sides[1].incoming.len(), 3);
 }

@@ -15,6 +15,7 @@ use vireo_protocol::{
 
 use self::dial::DialState;
 pub use self::dial::Origin;
+use crate::chunks_in_transit::get_chunk_id;
 use crate::connection::Connection;
 use crate::send_queue::{SendQueue, estimate_frame_bytes, is_pull};
 use crate::shares::CreditShares;
@@ -179,8 +180,12 @@ impl Link {
             connection.liveness.expect_large_frame();
         }
         connection.liveness.record_traffic(now, byte_count);
-        if self.queue.push_frame(frame, byte_count, true) {
+        let chunk_id = get_chunk_id(&frame, byte_count);
+        if !chunk_id.is_some_and(|id| connection.chunks_in_transit.contains(&id))
+            && self.queue.push_frame(frame, byte_count, true)
+        {
             connection.send_credit.record_delivery(credit_bytes);
+            chunk_id.into_iter().for_each(|id| connection.chunks_in_transit.record_chunk(id));
         }
     }
 
@@ -288,6 +293,7 @@ impl Link {
             LinkFrame::Ping => self.queue.push_barrier(LinkFrame::Pong),
             LinkFrame::Pong => {
                 connection.liveness.record_pong(now)?;
+                connection.chunks_in_transit.record_pong();
                 self.unchecked_receipt = None;
                 self.witnessed_at.take_if(|time| *time < connection.opened_at);
             }

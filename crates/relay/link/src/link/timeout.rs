@@ -46,6 +46,7 @@ impl Link {
             let liveness = &mut connection.liveness;
             if liveness.get_ping_time(self.is_replicated).is_some_and(|time| time <= now) {
                 liveness.record_ping(now);
+                connection.chunks_in_transit.record_ping();
                 self.queue.push_barrier(LinkFrame::Ping);
             }
             if liveness.is_ping_unanswered() {
