@@ -14,6 +14,9 @@ async fn start_with_replicated_peer() -> TestFederation {
     TestFederation::start_with(2, |spec| {
         spec.cluster.directory_voter_count = 1;
         spec.cluster.relays[1].replica_count = 3;
+        // A new leader must fetch its data again, so a stall of the machine must start no election.
+        spec.cluster.relays[1].config_overrides =
+            toml::toml! { replication.election_timeout = "10s" };
     })
     .await
 }

@@ -11,3 +11,8 @@ follows each login and asks only for the oldest message of each flow, now also a
 
 **Regression.** A tester of the fix (a model) showed that the call for a delivered message waited 30 s behind 4,000 pending ones:
 `library-pending-polls-delay-stored-outcome`. A call now returns a stored outcome before it waits for a permit.
+
+**The reproduction failed once in CI**, with one delay of 3.9 s and the next of 0.9 s. The polls were not the cause, as far as measurements show: during the same wait, 360 messages in three runs, which
+covered the background poll of each minute, took under 0.5 s each at a load average of 70 to 200, and the runtime's thread was at most 40% busy. A first message waits for five consecutive fsyncs, of the
+profile and both relays. One fsync of the profile was seen to take 2.1 s while other tests wrote to the same disk. That a stall caused the failure is an inference; the run's logs were not kept.
+The script now keeps its files in memory, with the same workload and limit.
