@@ -10,6 +10,7 @@ mod connection_shares;
 mod device;
 mod dialer;
 mod frame;
+mod held_writes;
 mod identity;
 mod listener;
 #[cfg(unix)]
@@ -32,6 +33,7 @@ pub use device::{
 };
 pub use dialer::{ClientStream, DialError, DialPolicy, Dialer, is_private_address};
 pub use frame::{FrameCodec, FrameError};
+pub use held_writes::{HeldWrites, WriteHold};
 pub use identity::{Identity, PublicKey, get_peer_key};
 pub use listener::{Accepted, Listener, ServerStream, get_prefix};
 #[cfg(unix)]
@@ -39,5 +41,7 @@ pub use open_files::{get_open_file_limit, raise_open_file_limit};
 pub use proxy::{ProxyRules, Tunnel};
 pub use proxy_protocol::{Balancers, format_proxy_header, read_proxy_header};
 pub use resolver::{NODE_RESOLVER, Resolver};
-pub use socket::{TrafficClass, bind_tcp_listener, select_interface, set_traffic_class};
+pub use socket::{
+    TrafficClass, bind_tcp_listener, delay_acknowledgements, select_interface, set_traffic_class,
+};
 pub use tcp_info::read_min_round_trip;

@@ -27,6 +27,18 @@ pub(crate) fn configure_stream(stream: &TcpStream) -> io::Result<()> {
     SockRef::from(stream).set_tcp_keepalive(&keepalive)
 }
 
+/// Makes TCP's acknowledgements wait up to 40 ms for data to travel with, until one has waited in vain. Linux
+/// otherwise gives each of a new connection's first 16 a packet. Connections inherit it from their listener.
+pub fn delay_acknowledgements<'a, S>(socket: &'a S)
+where
+    SockRef<'a>: From<&'a S>,
+{
+    #[cfg(any(target_os = "linux", target_os = "android"))]
+    let _ = SockRef::from(socket).set_tcp_quickack(false);
+    #[cfg(not(any(target_os = "linux", target_os = "android")))]
+    let _ = socket;
+}
+
 /// Where a connection's packets rank among the others that leave this machine.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum TrafficClass {

@@ -32,11 +32,13 @@ use tokio_util::either::Either;
 use tokio_util::task::AbortOnDropHandle;
 use vireo_protocol::ErrorCode;
 use vireo_transport::threads::{follow_load, follow_task};
-use vireo_transport::{MonitoredStream, bind_tcp_listener, read_proxy_header};
+use vireo_transport::{
+    HeldWrites, MonitoredStream, WriteHold, bind_tcp_listener, delay_acknowledgements,
+    read_proxy_header,
+};
 
 use crate::api::config::ApiConfig;
 use crate::api::handshakes::HandshakeQueue;
-use crate::api::held_writes::{HeldWrites, WriteHold};
 use crate::api::metrics::ApiMetrics;
 use crate::event_loop::Stream;
 
@@ -83,6 +85,7 @@ pub(crate) fn bind_listener(address: SocketAddr) -> io::Result<TcpListener> {
     let listener = bind_tcp_listener(address)?;
     let socket = socket2::SockRef::from(&listener);
     socket.set_tcp_nodelay(true)?;
+    delay_acknowledgements(&listener);
     // Otherwise a write shows progress only when a third of a send buffer of megabytes is free.
     #[cfg(target_os = "linux")]
     socket.set_tcp_notsent_lowat(MAX_UNSENT_SOCKET_BYTES)?;
@@ -217,6 +220,8 @@ async fn accept_tls(
         metrics.count_handshake("skipped");
         return Err(io::Error::other("it closed or timed out before its handshake started"));
     }
+    // The wait for admission may have ended the listener's setting.
+    delay_acknowledgements(socket);
     let handshake = async {
         client.write_hold.set_held(true);
         let result = start.into_stream(config).into_fallible().await;

@@ -11,7 +11,6 @@ mod dispatcher;
 mod ephemeral_checks;
 mod framing;
 mod handshakes;
-mod held_writes;
 mod http;
 mod invites;
 mod listener;

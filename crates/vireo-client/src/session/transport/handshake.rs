@@ -18,7 +18,8 @@ use tokio_tungstenite::{client_async_with_config, tungstenite};
 use vireo_protocol::limits::MAX_FRAME_BYTES;
 use vireo_protocol::{LEADER_HEADER, RelayId, WAIT_FOR_LEADERSHIP_HEADER};
 use vireo_transport::{
-    Arrival, ArrivalMonitor, MonitoredStream, Tunnel, accepts_any_key, build_device_client_config,
+    Arrival, ArrivalMonitor, HeldWrites, MonitoredStream, Tunnel, WriteHold, accepts_any_key,
+    build_device_client_config, delay_acknowledgements,
 };
 
 use super::{
@@ -50,9 +51,12 @@ pub(in crate::session) async fn open_stream(
     // A relay admits the handshakes that name a protocol first, as those of all HTTP clients do.
     let idle_signal = urgency.filter(|is_urgent| !*is_urgent.borrow());
     let protocols = if idle_signal.is_some() { Vec::new() } else { vec![b"http/1.1".to_vec()] };
+    // `Finished` shares a packet with the upgrade request.
+    let write_hold = WriteHold::default();
+    write_hold.set_held(true);
     let tls_handshake = TlsConnector::from(get_tls_config(url.relay))
         .with_alpn(protocols)
-        .connect(server_name, stream);
+        .connect(server_name, HeldWrites::new(stream, write_hold.clone()));
     let wait_for_request = idle_signal.map(|mut is_urgent| async move {
         sleep(MIN_QUEUE_TIME + 4 * connect_time).await;
         is_urgent.wait_for(|&is_urgent| is_urgent).await.is_ok()
@@ -65,6 +69,7 @@ pub(in crate::session) async fn open_stream(
             return Box::pin(open_stream(url, options, on_follower, stall_timeout, None)).await;
         }
     };
+    write_hold.set_held(false);
     let config = WebSocketConfig::default()
         .read_buffer_size(READ_BUFFER_BYTES)
         .max_message_size(Some(MAX_FRAME_BYTES))
@@ -176,8 +181,12 @@ async fn connect_tcp(
         socket.set_zero_linger()?;
     }
     socket.set_nodelay(true)?;
+    delay_acknowledgements(&socket);
     let started_at = Instant::now();
-    Ok((socket.connect(address).await?, started_at.elapsed()))
+    let stream = socket.connect(address).await?;
+    // The end of the TCP handshake resets the setting.
+    delay_acknowledgements(&stream);
+    Ok((stream, started_at.elapsed()))
 }
 
 /// Shares one configuration for each relay, so that its connections resume TLS sessions.

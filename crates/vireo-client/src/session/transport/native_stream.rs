@@ -10,7 +10,7 @@ use tokio::net::TcpStream;
 use tokio_rustls::client::TlsStream;
 use tokio_tungstenite::WebSocketStream;
 use tokio_tungstenite::tungstenite::{self, Message};
-use vireo_transport::{Arrival, MonitoredStream, read_min_round_trip};
+use vireo_transport::{Arrival, HeldWrites, MonitoredStream, read_min_round_trip};
 
 use super::StreamEvent;
 use crate::{Error, Result};
@@ -22,7 +22,7 @@ pub(in crate::session) struct Stream {
     needs_flush: bool,
 }
 
-type WebSocket = WebSocketStream<TlsStream<MonitoredStream<TcpStream>>>;
+type WebSocket = WebSocketStream<TlsStream<HeldWrites<MonitoredStream<TcpStream>>>>;
 
 impl Stream {
     pub(super) fn new(socket: WebSocket) -> Self {
@@ -84,7 +84,7 @@ impl Stream {
     }
 
     fn get_monitored_stream(&self) -> &MonitoredStream<TcpStream> {
-        self.socket.get_ref().get_ref().0
+        self.socket.get_ref().get_ref().0.get_ref()
     }
 }
 

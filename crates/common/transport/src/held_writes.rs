@@ -1,4 +1,4 @@
-//! Lets a new connection's session tickets, its `101` response and its `Hello` share one packet.
+//! Lets the last messages of a TLS handshake share a packet with the first data of their side.
 
 use std::io::{self, IoSlice};
 use std::pin::Pin;
@@ -12,18 +12,19 @@ use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 
 /// While [`WriteHold`] is set, keeps the written bytes until a read has to wait for the other side.
 /// Bytes that remain when it is cleared join the next write.
-pub(crate) struct HeldWrites<S> {
+pub struct HeldWrites<S> {
     stream: S,
     hold: WriteHold,
-    /// At most [`MAX_HELD_BYTES`] and one write.
+    /// At most `MAX_HELD_BYTES` and one write.
     held_bytes: BytesMut,
 }
 
 /// Whether a connection holds its writes. It starts cleared.
 #[derive(Clone, Default)]
-pub(crate) struct WriteHold(Arc<AtomicBool>);
+pub struct WriteHold(Arc<AtomicBool>);
 
 impl WriteHold {
+    /// Starts or ends the holding of writes.
     pub fn set_held(&self, is_held: bool) {
         self.0.store(is_held, Relaxed);
     }
@@ -34,10 +35,12 @@ impl WriteHold {
 }
 
 impl<S: AsyncWrite + Unpin> HeldWrites<S> {
+    /// Wraps `stream`.
     pub fn new(stream: S, hold: WriteHold) -> Self {
         Self { stream, hold, held_bytes: BytesMut::new() }
     }
 
+    /// Returns the wrapped stream.
     pub fn get_ref(&self) -> &S {
         &self.stream
     }
