@@ -44,3 +44,35 @@ by 30 to 54%.
 
 A node writes the file `route-cache` when it stops, and
   every 30 s or 150 µs for each route.
+
+## Without mirrors (3327dbd)
+
+An 8-core relay is killed with 5 million messages queued, while its 399 peers hold 5 million more for it. Three
+runs at `3327dbd`, with everything on one 32-core AMD EPYC virtual machine. No invariant was violated. One run met the targets
+but is `invalid`, because the driver's p99 scheduling lag was 138 ms.
+
+| | Target | Result |
+|---|---|---|
+| Submits of the first second are saved after (p50) | 3 s | 0.60 to 0.67 s |
+| Both backlogs drain in | 120 s | 50 to 55 s |
+| Peak resident memory | 2 GiB | 1.3 GiB |
+| Retransmitted by the restarted relay | 1% | At most 0.02% |
+| New conversations meanwhile, p99 | 1 s | 0.24 to 0.30 s |
+
+The drain time is that of the last message to an online device.
+
+`restart_long_queue.toml` queues 50 million messages at the relay, of 64 bytes each so that they fit the disk, and none
+at its peers. Submits of the first second are saved after 0.27 s, and the queue drains in under 4 minutes within 1.1 GiB.
+
+## With mirrors (5a3e0dd9)
+
+The first run of `restart.toml` with mirrors **fails**: new conversations have a p99 of 1,388 ms, where 1,000 is allowed. All 10,063,582 messages arrived once, and none was retransmitted.
+The backlogs drained in 101 s instead of 55. That is one run, on an otherwise idle 32-core virtual machine with 0.4% steal.
+
+| At relay 0, over the whole run | Mean, ms | p99, ms |
+|---|--:|--:|
+| A submit's queue; its handler; its commit | 158; 0.9; 96 | 2,759; 11; 964 |
+| A delivery's queue; its handler; its commit | 100; 5.9; 85 | 976; 29; 638 |
+
+The machine was 23% idle and waited 12% of the time for its disk, which all 400 relays and their mirrors share. Deliveries stalled for 0.8 to 1.6 s seven times in the 21 s after the restart.
+The small relays switched mirrors 555 times, and relay 0 never. So the delay is in commits and in the queues before them, not in the handlers. Whether the disk or the mirrors cause it was not separated.
