@@ -175,3 +175,8 @@ an exchange, and its commits are as slow as before. Its mirror used 0.07 cores, 
 so that is the likely limit *(not confirmed)*. Relay 0 then saves less than relay 2, which has a third of its load: under this overload, goodput is below capacity. The reasons for its ten switches were not kept.
 
 The next test needs only relay 0's machine, its mirror and enough peers and drivers: count its packets by kind of connection, and the tunnel thread's time.
+
+# What limits the largest relay
+
+**Question.** Is it the packets or the bytes of its machine's tunnel, the mirror's TCP connection, the disk, or the relay's own commit window? One machine has no tunnel, so this needs
+relay 0's machine, its mirror's, and enough machines for 100 peers and the driver.
