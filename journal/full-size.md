@@ -180,3 +180,8 @@ The next test needs only relay 0's machine, its mirror and enough peers and driv
 
 **Question.** Is it the packets or the bytes of its machine's tunnel, the mirror's TCP connection, the disk, or the relay's own commit window? One machine has no tunnel, so this needs
 relay 0's machine, its mirror's, and enough machines for 100 peers and the driver.
+
+# A fleet, groups and a shutdown
+
+**Question.** Does a federation keep its invariants and its latency when its largest relay is a fleet, 60% of the deliveries are group messages, and a relay with 200,000 accounts shuts down?
+One machine cannot hold the 500,000 connections of even a quarter of the full size.
