@@ -383,12 +383,12 @@ impl Backfill<'_> {
             // Until a sweep, `store_bytes` includes deleted bodies.
             database.request_sweep();
         }
-        self.refresh_schedule.poll_target(
-            usage?,
-            coverage.checkpoint_index,
-            database.applied_index(),
-            Instant::now(),
-        )
+        let (part_index, applied_index) = (coverage.checkpoint_index, database.applied_index());
+        let target_index = usage.and_then(|usage| {
+            self.refresh_schedule.poll_target(usage, part_index, applied_index, Instant::now())
+        });
+        self.link.state.lock().needs_room = target_index.is_some();
+        target_index
     }
 
     /// Returns whether the current segment is among the damaged ones.

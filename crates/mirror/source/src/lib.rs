@@ -62,7 +62,7 @@ use vireo_transport::{DialPolicy, Identity};
 
 use crate::backfill::SuspectSegments;
 use crate::bulk_rate::BulkRate;
-use crate::commit_times::PeakLatency;
+use crate::commit_times::{PeakLatency, SurgeDetector};
 pub use crate::config::{MirrorConfig, StandaloneMirror};
 use crate::export::ExportAccess;
 pub use crate::export::restore_export;
@@ -81,6 +81,7 @@ pub struct MirrorSource {
     placement: Mutex<Placement>,
     progress: Mutex<Progress>,
     peak_latency: Mutex<PeakLatency>,
+    surge_detector: Mutex<SurgeDetector>,
     bulk_rate: Mutex<BulkRate>,
     /// Notifies its receivers when the operator declares a loss.
     awaited_mirrors: watch::Sender<AwaitedMirrors>,
@@ -194,6 +195,7 @@ impl MirrorSource {
             placement: Mutex::new(Placement::new(&options.own_address, &options.config)),
             progress: Mutex::default(),
             peak_latency: Mutex::default(),
+            surge_detector: Mutex::default(),
             bulk_rate: BulkRate::new(Instant::now()).into(),
             awaited_mirrors: watch::Sender::default(),
             link_changed: Notify::new(),

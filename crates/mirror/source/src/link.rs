@@ -60,6 +60,8 @@ pub(crate) struct LinkState {
     pub is_upload_blocked: bool,
     /// Whether only a new segment lets the mirror delete messages that are overdue for removal.
     pub has_expired_log: bool,
+    /// Whether the mirror's room ends unless a new checkpoint replaces its log soon.
+    pub needs_room: bool,
     pub slow_time: SlowTime,
     /// Whether it has answered an append on the present connection.
     pub has_answered: bool,
@@ -199,10 +201,12 @@ impl Exchange<'_> {
                 continue;
             }
             is_heartbeat_due = false;
+            let byte_count = records.iter().map(|record| record.payload().len() as u64).sum();
             if let Some(usage) = &mut self.link.state.lock().usage {
-                usage.add_log_bytes(
-                    records.iter().map(|record| record.payload().len() as u64).sum(),
-                );
+                usage.add_log_bytes(byte_count);
+            }
+            if self.link.index == 0 {
+                self.source.surge_detector.lock().record_commit(Instant::now(), byte_count);
             }
             let mut frames = encrypt_frames(&cipher, &records).into_iter();
             while let Some(blocks) = frames.next() {
@@ -263,7 +267,9 @@ impl Exchange<'_> {
             if self.link.index == 0 {
                 self.source.bulk_rate.lock().record_commit(end, latency);
             }
-            state.slow_time.record_sync(end, latency, latency > SLOW_LATENCY + self.round_trip);
+            let is_slow = latency > SLOW_LATENCY + self.round_trip;
+            let is_surge = self.source.surge_detector.lock().is_surge(end);
+            state.slow_time.record_sync(end, latency, is_slow, is_surge);
             self.source
                 .peak_latency
                 .lock()

@@ -9,7 +9,8 @@ use crate::{MirrorSource, SourceState};
 
 impl MirrorSource {
     /// Waits until a frame of `byte_count` bytes may cross the link. A transfer for which commits or
-    /// new messages wait is not delayed.
+    /// new messages wait is not delayed. While a mirror needs room, only loss delays it: at the lowest
+    /// rate, the log would fill the mirror before the checkpoint ends.
     pub(crate) async fn pace_bulk_transfer(&self, byte_count: usize) {
         let started_at = Instant::now();
         while let Some(time_since_loss) = LINK_MONITOR.get_time_since_loss()
@@ -19,7 +20,8 @@ impl MirrorSource {
         {
             sleep(remaining.min(POLL_INTERVAL)).await;
         }
-        if !self.is_awaiting_copy() {
+        let needs_room = self.list_links().iter().any(|link| link.state.lock().needs_room);
+        if !self.is_awaiting_copy() && !needs_room {
             let start_time = self.bulk_rate.lock().reserve_frame(Instant::now(), byte_count);
             if start_time > Instant::now() {
                 sleep_until(start_time).await;

@@ -231,6 +231,14 @@ impl Placement {
         others
     }
 
+    /// Moves the directory's nodes behind the other `candidates` that outrank them. A switch to one
+    /// would be followed by another at once.
+    pub fn defer_directory_nodes(&self, candidates: &mut [MirrorAddress]) {
+        candidates.sort_by_key(|address| {
+            (self.is_on_own_machine(address) == Some(true), get_group_index(address))
+        });
+    }
+
     /// Returns the relays' nodes whose last probe has not failed, best first.
     pub fn list_reachable_relays(&self) -> Vec<MirrorAddress> {
         let ranked = self.rank_candidates(&[]).into_iter().map(|(address, _)| address);
@@ -459,6 +467,22 @@ mod tests {
                 assert_eq!(placement.list_replacements(&[])[..1], *expected);
             }
         }
+    }
+
+    #[test]
+    fn deferred_directory_node_precedes_only_mirrors_on_this_machine() {
+        let placement = &mut Placement::new("own:1", &MirrorConfig::default());
+        let expected = [
+            add_candidate(placement, MirrorKind::Relay, "first:1", 1, |_| {}),
+            add_candidate(placement, MirrorKind::Relay, "second:1", 20, |_| {}),
+            add_candidate(placement, MirrorKind::Relay, "third:1", 80, |_| {}),
+            add_candidate(placement, MirrorKind::Directory, "directory:1", 1, |_| {}),
+            add_candidate(placement, MirrorKind::Relay, "own:2", 1, |_| {}),
+        ];
+        let mut candidates = placement.list_replacements(&[]);
+        assert_eq!(candidates[2], expected[3]);
+        placement.defer_directory_nodes(&mut candidates);
+        assert_eq!(candidates, expected);
     }
 
     #[test]

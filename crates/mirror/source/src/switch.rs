@@ -297,6 +297,7 @@ impl Supervisor<'_> {
         retained.retain(is_fast);
         let mut candidates = self.list_replacements(&retained);
         candidates.retain(is_fast);
+        self.source.placement.lock().defer_directory_nodes(&mut candidates);
         if let Some(mirrors) = self.open_segment(candidates, REPLACEMENT_DELAY).await? {
             let new_mirrors: Vec<_> =
                 mirrors.iter().filter(|item| !retained.contains(&item.address)).collect();
