@@ -181,7 +181,64 @@ The next test needs only relay 0's machine, its mirror and enough peers and driv
 **Question.** Is it the packets or the bytes of its machine's tunnel, the mirror's TCP connection, the disk, or the relay's own commit window? One machine has no tunnel, so this needs
 relay 0's machine, its mirror's, and enough machines for 100 peers and the driver.
 
+**It is the packets.** Three runs of `5b4e586d`'s relay code on 70 cores, for 16 core-hours. Relay 0 exchanges 13,000 messages/s with 100 equal peers in four sites, and has 11,000 devices.
+
+| Relay 0's machine | Steady | Twice the load | Raw limit |
+|---|---|---|---|
+| The tunnel's one thread | 0.87 to 0.94 cores | 0.87 to 0.90, and it drops packets | 1, less steal |
+| Packets/s, in plus out | 67,000 to 69,000 | 60,000 to 72,000 | About 72,000, or 12 µs each |
+| MB/s out | 50 to 89, at the same packet rate and delay | 51 to 82 | 85 on one connection, at 0.27 cores |
+| Round trip above the minimum, on the median socket | 9 ms | 23 to 68 ms | |
+| The relay's cores; idle; waiting for the disk | 3.4; 1.8; 0.04 | | 8 |
+| A submit's commit, p50 | 20 ms | 76 ms, over the whole run | 4.5 ms |
+
+| Packets/s at 13,000 exchanges/s | Data in | Data out | Bare acknowledgements | For each exchange |
+|---|---|---|---|---|
+| Devices | 9,000 | 11,500 | 13,700 | 2.6 |
+| Peer links | 10,100 | 14,800 | 5,500 | 2.3 |
+| Commits and images | 300 | 1,200 | 600 | 0.2 |
+
+So this machine's limit is about 14,000 exchanges/s with 100 links. The full size asks for 15,000 with 400, which share fewer packets. A submit costs a device connection three packets at least.
+
+- **BBR was a wrong guess.** Under overload, the commit connection had 2 MB unsent behind a full window, and BBR sizes that window by the shortest round trip. With Reno on that connection, a commit's
+  p50 was 68 ms against 76, and the backlog ended at the same time (one run each). Nothing was changed.
+- **Goodput held here:** at twice the load, all relays saved 38,000 to 46,000 of 52,000 messages/s, and the backlog had ended 25 s later. The fall to 7,800 at full size was not reproduced.
+- Bytes are nearly free on this link, so slowing the images gained nothing. It probably caused relay 0's ten [switches](mirror-switches.md#surges).
+
 # A fleet, groups and a shutdown
 
 **Question.** Does a federation keep its invariants and its latency when its largest relay is a fleet, 60% of the deliveries are group messages, and a relay with 200,000 accounts shuts down?
 One machine cannot hold the 500,000 connections of even a quarter of the full size.
+
+One run of [fleet_groups_shutdown.toml](../testing/workloads/scale/fleet_groups_shutdown.toml) on `5b4e586d`, for 22 core-hours. **It has a quarter of the full size, in one site,** because the budget allowed only one
+run at full size, and the driver gives a fleet no round trips. 100 relays ran on 8 machines of 8 cores, and a fleet of 6 cells on 3. They had 7.5 million accounts, 500,000 connected devices and 39,000 messages/s.
+The fleet had 75,000 of the devices, and appended 15.2% of the messages. The relay that shuts down has its full size.
+
+**No invariant is violated** among 9.0 million messages, 206,706 moves and 103,581 probes of the former home. The latency criteria fail.
+
+| | Measured | Required | Limit |
+|---|---|---|---|
+| Messages that the shutdown does not affect, p50 / p99 | **39 / 176 ms** | 25 / 100 | 6 ms: two commits of a 1 ms round trip and a 0.4 ms sync, and three hops |
+| p99 of group messages; of those to the fleet's devices | **206; 150 ms** | 100 | |
+| p99 of a second before; during; after the drain, sampled every 10 s | 91 to 148; 81 to 244; 65 to 111 ms | | |
+| The drain of 206,706 accounts | 126 s, or 1,650/s | | 103 s at the default rate |
+| Messages of those accounts, p99 / longest | 511 / 1,809 ms | 2,000 / 60,000 | |
+| CPU-µs; disk bytes for each exchange, the drain included | **663; 11,382** | 450; 7,000 | |
+| Mirror switches | 2, both off the draining relay | Under 20 | |
+
+| Time of the relay machines | Overall | Median | p90 | Last |
+|---|---|---|---|---|
+| Nodes | 30% | 28% | 40% | 52% |
+| The tunnel and other processes | 15% | 14% | 19% | 21% |
+| Interrupts | 4% | 4% | 5% | 5% |
+| Stolen | 6% | 4% | 11% | 13% |
+| Waiting for a disk | 3% | 3% | 4% | 5% |
+| Idle | 43% | 41% | 59% | 67% |
+
+The median, p90 and last shard had registered after 93, 132 and 135 s, connected after 21, 34 and 34 s, and audited after 61, 62 and 62 s.
+
+## Why the last were last
+
+1. **The drain.** The report names the draining relay and five others for the tail; without them p99 is 158 ms instead of 183. The draining relay's machine had 1.0 idle cores, and its tunnel used 0.77.
+2. **The median is two commits.** On relay 0 they take 12 and 14 ms at p50, with a round trip of 1 ms. The likely cause of most of that is the [interval between commit groups](commit-scheduling.md), which saves CPU time and packets; so the targets for p50 and for CPU time conflict.
+3. **A fleet removes the largest relay's limit.** Its machines had 24,000 to 25,000 packets/s each, and their tunnels used 0.45 to 0.54 cores. The other machines had 37,000 to 47,000.

@@ -78,3 +78,25 @@ If a mirror's address changes, a start accepts another node with its key only if
 
 A switch needs the directory. A relay that reaches no mirror confirms nothing, so its devices keep their messages, and
 `/readyz` says why. A store that was written without a mirror serves once its first copy is complete.
+
+## Surges
+
+The logs of the full-size run of `8cb0f091` give the reasons of its 174 switches.
+
+| Reason | Count | When | Change |
+|---|---|---|---|
+| A slow mirror | 111 | 30 in the first 40 s of the load, and 72 in the 40 s from the burst. Most left the few machines with the most steal | The time of a surge counts a 16th |
+| A mirror of a preferred kind | 43 | 40 switches for slowness had chosen a directory node, which was the third candidate | A slow mirror is raced against peers first |
+| A former mirror has returned; a failed mirror | 8; 2 | After the crash, and after switches for slowness | |
+| Too little room; the image mirror changes | 4; 6 | The largest relays, whose mirrors have about three times their store | A checkpoint that makes room is not paced by delay |
+
+| Option for the slow mirrors | |
+|---|---|
+| A threshold of 45 s instead of 3 | Not built. A relay would bear a failing disk for that long at any time. |
+| A weight by the commit's latency | Not built. An overloaded machine is slower than a failing disk, so it would be left sooner. |
+| **The relay's own commit rate shows a surge** | Chosen. It is 1.4 times its average of 30 s, and counts for 30 s more. Each relay sees a surge of the federation without asking, and a mirror that fails alone is still left after 3 s. |
+
+The price is that a relay bears an overloaded mirror for up to 48 s of a surge, unless a commit waits 8 s. The first version scaled only the slow time; a review found that it never left a mirror that is slow for most of the time, if surges recur.
+
+**Pacing could fill the mirror.** This is from the code, because the run of `334572ad` kept no logs. While commits were delayed, an image ran at 4 MB/s, and the log grew by 20 MB/s. The pacing ended only once the relay
+deferred messages for lack of room, and 5 s later it left the mirror. That fits relay 0's 152,000 suspended submits and ten switches.

@@ -20,12 +20,13 @@ impl SlowTime {
     /// the interval of an idle relay's commits.
     ///
     /// A surge of this relay's traffic usually loads the mirror's machine too. It ends by itself, and a
-    /// copy would add to it, so slow time during a surge counts much less.
+    /// copy would add to it, so the time of a surge counts much less.
     pub fn record_sync(&mut self, now: Instant, latency: Duration, is_slow: bool, is_surge: bool) {
         let interval = self.last_sync_time.replace(now).map_or(latency, |time| now - time);
         let weight = interval.min(latency.max(IDLE_COMMIT_INTERVAL));
+        let weight = if is_surge { weight / SURGE_TIME_DIVISOR } else { weight };
         if is_slow {
-            self.excess += if is_surge { weight / SURGE_TIME_DIVISOR } else { weight };
+            self.excess += weight;
             self.slow_count = self.slow_count.saturating_add(1);
         } else {
             // Any longer history would outlast its cause.
@@ -141,9 +142,9 @@ mod tests {
     }
 
     #[test]
-    fn mirror_that_is_always_slow_is_detected_later_during_a_surge() {
-        let seconds = [10, 4].map(|slow_seconds| find_detection_second(slow_seconds, true));
-        assert_eq!(seconds, [Some(80), None]);
+    fn slow_mirror_is_detected_later_during_a_surge() {
+        let seconds = [10, 4, 2].map(|slow_seconds| find_detection_second(slow_seconds, true));
+        assert_eq!(seconds, [Some(80), Some(343), None]);
     }
 
     /// Returns the seconds from 100 to 300 that count as a surge, with 50 commits in each.
