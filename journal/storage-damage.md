@@ -29,3 +29,13 @@ A snapshot is a copy of files, so one damaged byte failed every attempt. A leade
 | Fall back to rows | A damaged row can be neither read nor omitted, because it would then look absent or old |
 | Always copy the damaged files | While the only intact voter is down, the others would commit without it, and a snapshot would later replace its rows |
 | **Copy them once every other voter is damaged or needs a snapshot itself** | Chosen. The same reads fail in the copy. A file that cannot be read at all still fails the snapshot |
+
+That rule alone let a damaged snapshot replace a store that was outdated but intact, and so the last readable copy of the damaged rows. The receiver now decides too.
+
+| Option | Result |
+|---|---|
+| Fill the damaged blocks from the receiver's rows | Right only for tables that have no later write than the receiver. Not built: it needs a merge of two stores |
+| Keep the old store beside the new one | Needs twice the space, and keeps deleted ciphertext where no purge reaches it |
+| **Refuse, unless the store is empty or damaged too** | Chosen. A refusal makes the node read all its files once, because a copy of a damaged store does not know of its damage. The node stays behind until the operator moves its directory away, which stops a group that needs it for its quorum |
+
+`damaged_snapshot/model.rs` checks both rules, and catches a mutant of each.

@@ -8,6 +8,7 @@ mod commit;
 mod config;
 #[cfg(test)]
 mod conversion_model;
+mod damaged_snapshot;
 mod election;
 mod error;
 mod external_log;

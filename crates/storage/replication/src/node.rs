@@ -13,6 +13,7 @@ use vireo_storage::{Database, RecordTime};
 use vireo_transport::Listener;
 
 use crate::bootstrap::generate_node_id;
+use crate::damaged_snapshot::StoreVerifier;
 use crate::election::run_early_elections;
 use crate::leadership::run_terms;
 use crate::log::{NodeState, RaftLog};
@@ -42,6 +43,7 @@ pub(crate) struct Node {
     pub callers: Callers,
     pub confirmations: Confirmations,
     pub signals: Arc<Signals>,
+    pub store_verifier: StoreVerifier,
     /// Set once the node belongs to a group.
     pub storage: OnceLock<Storage>,
     /// Set once the node has its recovery bound.

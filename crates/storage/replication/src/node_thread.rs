@@ -50,6 +50,7 @@ impl NodeThread {
         MembersFile::read_from(&config.members_file)?.write_to(&config.members_file).await?;
         let identity = Identity::from_seed(&options.seed);
         let node = Arc::new(Node {
+            store_verifier: Default::default(),
             connector: Connector::new(options, &config),
             config,
             data_directory: options.data_directory.clone(),

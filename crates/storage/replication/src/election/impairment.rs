@@ -11,6 +11,7 @@ use futures_util::future::join_all;
 use serde::{Deserialize, Serialize};
 use tokio::time::{sleep, timeout};
 
+use crate::damaged_snapshot::{VoterStore, may_send_damaged_snapshot};
 use crate::membership::transfer_leadership;
 use crate::node::Node;
 use crate::running::RunningNode;
@@ -45,7 +46,7 @@ pub(crate) async fn resign_while_impaired(node: &Node, running: &RunningNode) ->
             voters = query_voters(node, running).await;
         }
         let has_no_intact_voter =
-            impairment.is_damaged && voters.iter().all(Voter::lacks_intact_store);
+            impairment.is_damaged && may_send_damaged_snapshot(voters.iter().map(Voter::get_store));
         node.signals.has_no_intact_voter.store(has_no_intact_voter, Relaxed);
         let successor = select_successor(voters, impairment);
         check_count = if successor.is_some() { check_count + 1 } else { 0 };
@@ -71,9 +72,12 @@ struct Voter {
 }
 
 impl Voter {
-    /// A voter that is unreachable, or that can still catch up, may have the damaged rows.
-    fn lacks_intact_store(&self) -> bool {
-        self.needs_snapshot || self.impairment.is_some_and(|impairment| impairment.is_damaged)
+    fn get_store(&self) -> VoterStore {
+        match self.impairment {
+            Some(Impairment { is_damaged: true, .. }) => VoterStore::Damaged,
+            None if self.needs_snapshot => VoterStore::Outdated,
+            _ => VoterStore::PossiblyIntact,
+        }
     }
 }
 

@@ -60,7 +60,9 @@ pub(crate) enum RaftRequest {
     Vote(VoteRequest<Types>),
     TransferLeader(TransferLeaderRequest<Types>),
     /// Precedes the opening of the checkpoint, which an unreachable node must not cause.
-    ProbeSnapshot,
+    ProbeSnapshot {
+        is_damaged: bool,
+    },
     /// The files of a checkpoint, and the other fields of [`vireo_storage::OpenImage`].
     StartSnapshot {
         image: Box<Image>,

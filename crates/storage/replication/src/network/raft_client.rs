@@ -105,13 +105,12 @@ impl RaftClient {
 
     /// Streams the last checkpoint, which may be newer than the one that openraft selected.
     async fn send_snapshot(&mut self, vote: Vote) -> io::Result<SnapshotResponse<Types>> {
-        expect_ready_for_chunk(self.send_request(RaftRequest::ProbeSnapshot, 0).await)?;
+        let is_damaged = self.factory.signals.has_no_intact_voter.load(Relaxed);
+        let probe = RaftRequest::ProbeSnapshot { is_damaged };
+        expect_ready_for_chunk(self.send_request(probe, 0).await)?;
         let _activity = self.factory.snapshot_activity.start_transfer();
         let database = self.factory.database.clone();
-        let damage = match self.factory.signals.has_no_intact_voter.load(Relaxed) {
-            true => DamageHandling::Copy,
-            false => DamageHandling::Fail,
-        };
+        let damage = if is_damaged { DamageHandling::Copy } else { DamageHandling::Fail };
         let source = spawn_blocking(move || database.open_image_with(damage))
             .await?
             .map_err(io::Error::other)?;

@@ -183,7 +183,14 @@ impl Handler {
             RaftRequest::TransferLeader(request) => {
                 Response::TransferLeader(raft.handle_transfer_leader(request).await?)
             }
-            RaftRequest::ProbeSnapshot => Response::ReadyForChunk,
+            RaftRequest::ProbeSnapshot { is_damaged } => {
+                if is_damaged {
+                    self.node
+                        .store_verifier
+                        .admit_damaged_snapshot(&self.node.database, running)?;
+                }
+                Response::ReadyForChunk
+            }
             RaftRequest::StartSnapshot { image, metadata, max_written_index } => {
                 let database = self.node.database.clone();
                 let snapshot =

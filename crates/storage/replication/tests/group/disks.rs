@@ -11,6 +11,8 @@ use crate::fixture::Group;
 
 /// Longer than a round of start-up queries.
 const OBSERVATION_PERIOD: Duration = Duration::from_secs(3);
+/// More than the retained log and the smallest purge together.
+const PURGED_LOG_MIB: usize = 52;
 const BLOB_KEY: &[u8] = b"blob";
 
 #[tokio::test]
@@ -280,6 +282,44 @@ async fn new_voter_gets_a_damaged_snapshot_only_if_no_voter_is_intact() {
         assert_eq!(is_blob_readable(&group, 2), is_follower_intact);
         assert_eq!(is_blob_readable(&group, 1 - leader), is_follower_intact);
     }
+}
+
+#[tokio::test]
+async fn damaged_snapshot_replaces_an_outdated_store_only_if_that_is_damaged_too() {
+    let (mut group, config) = start_single_node_with_blob(2).await;
+    group.get_config(1).role = Role::ReadReplica;
+    group.replicas[&0].enable_replication(config).await.unwrap();
+    group.start_nodes([1]).await;
+    group.verify_rows().await;
+    group.stop_nodes([1]).await;
+    group.copy_disk(1);
+
+    // The leader purges only entries that the replica has, and that rewrites its state file.
+    group.start_nodes([1]).await;
+    let state_path = group.options[0].data_directory.join("raft-state");
+    let read_state = || std::fs::read(&state_path).unwrap();
+    group.write_rows(1).await;
+    let state = read_state();
+    for _ in 0..PURGED_LOG_MIB {
+        group.write_row(vec![1; 1 << 20].into()).await;
+    }
+    group.replicas[&0].database().write_checkpoint().unwrap();
+    group.wait_until("a purge", || (read_state() != state).then_some(())).await;
+    group.stop_nodes([1]).await;
+    group.restore_disk(1);
+    damage_blob(&group, 0);
+    assert!(!is_blob_readable(&group, 0));
+
+    group.start_nodes([1]).await;
+    tokio::time::sleep(OBSERVATION_PERIOD).await;
+    assert!(is_blob_readable(&group, 1));
+    assert!(!group.get_status(1).is_ready);
+
+    // No read finds this damage.
+    group.stop_nodes([1]).await;
+    damage_blob(&group, 1);
+    group.start_nodes([1]).await;
+    group.verify_rows().await;
 }
 
 /// Starts node 0 without replication, so that only a snapshot gives its rows to another node.
