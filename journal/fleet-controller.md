@@ -31,6 +31,8 @@ An old copy of the operator's files is a different mistake, and would undo a rem
 Leases alone let two partitioned controllers each take one side, declare the other dead, and store diverging plans, after which neither copy of the files was accepted. A controller now
 acts only once most machines hold its lease and its revision. A revision that reached fewer has had no effect, so one that is no shorter replaces it. The price: with half of the machines lost,
 the operator must remove them before anything is repaired.
+`crates/fleet/core/tests/majority_model.rs` checks for two to three machines (and once for four) that the executed plans form one chain, and catches a mutant of each half of the rule. It does not cover
+an operator who removes each side of a partition in the other side's copy of the files.
 
 ## Nodes that never catch up
 

@@ -210,6 +210,22 @@ impl Plan {
         Some(Revision { number: self.revision_digests.len(), digest })
     }
 
+    /// Returns whether a controller may act on the current revision. `revisions` has that of each
+    /// machine, if it has reported one.
+    pub fn is_stored_by_majority(&self, revisions: &[Option<&Revision>]) -> bool {
+        let current = self.get_revision();
+        self.has_majority(|index| current.is_some() && revisions[index] == current.as_ref())
+    }
+
+    /// Returns whether a machine's `revision` shows this plan to be an old or diverged copy. One that
+    /// most machines' `revisions` exclude has had no effect, so a plan that is no shorter replaces it.
+    pub fn is_superseded_by(&self, revision: &Revision, revisions: &[Option<&Revision>]) -> bool {
+        let follows_plan =
+            |index: usize| revisions[index].is_some_and(|stored| self.includes_revision(stored));
+        !self.includes_revision(revision)
+            && (self.precedes_revision(revision) || !self.has_majority(follows_plan))
+    }
+
     /// Returns whether `revision` is later than the current one.
     pub fn precedes_revision(&self, revision: &Revision) -> bool {
         self.revision_digests.len() < revision.number

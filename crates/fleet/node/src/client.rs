@@ -6,7 +6,7 @@ use anyhow::{Context, Result, anyhow};
 use futures_util::future::join_all;
 use serde::de::DeserializeOwned;
 use tokio::time::timeout;
-use vireo_fleet_core::{Machine, MachineState, Observation, Plan};
+use vireo_fleet_core::{Machine, MachineState, Observation, Plan, Revision};
 use vireo_protocol::{ApiError, SecretKey};
 use vireo_transport::{DialError, DialPolicy, Dialer, Identity};
 
@@ -48,22 +48,28 @@ impl Survey {
     /// A controller acts only once most machines have its revision. One that has reached fewer, and is
     /// no later than that of `plan`, has therefore had no effect, and is replaced.
     pub fn check_revisions(&self, machines: &[Machine], plan: &Plan) -> Result<(), FleetError> {
-        let follows_plan = |index: usize| {
-            let mut reports = self.list_reports();
-            let report = reports.find(|&(other, _)| machines[other].id == plan.machines[index].id);
-            let revision = report.and_then(|(_, report)| report.revision.as_ref());
-            revision.is_some_and(|revision| plan.includes_revision(revision))
-        };
+        let revisions = self.list_revisions(machines, plan);
         let is_newer = |report: &MachineReport| {
-            report.revision.as_ref().is_some_and(|revision| {
-                !plan.includes_revision(revision)
-                    && (plan.precedes_revision(revision) || !plan.has_majority(follows_plan))
-            })
+            (report.revision.as_ref())
+                .is_some_and(|revision| plan.is_superseded_by(revision, &revisions))
         };
         match self.list_reports().find(|(_, report)| is_newer(report)) {
             Some((index, _)) => Err(FleetError::OutdatedPlan(machines[index].get_address())),
             None => Ok(()),
         }
+    }
+
+    /// Returns the revision of each machine of `plan`, from a survey of `machines`.
+    pub(crate) fn list_revisions(
+        &self,
+        machines: &[Machine],
+        plan: &Plan,
+    ) -> Vec<Option<&Revision>> {
+        let find_revision = |machine: &Machine| {
+            let mut reports = self.list_reports();
+            reports.find(|&(index, _)| machines[index].id == machine.id)?.1.revision.as_ref()
+        };
+        plan.machines.iter().map(find_revision).collect()
     }
 }
 

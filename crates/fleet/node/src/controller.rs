@@ -75,10 +75,7 @@ impl Controller<'_> {
         if self.configure_machines(&plan, &settings, &survey).await? {
             return Ok(true);
         }
-        let is_current = |index: usize| {
-            survey.0[index].as_ref().is_ok_and(|report| report.revision == plan.get_revision())
-        };
-        if !plan.has_majority(is_current) {
+        if !plan.is_stored_by_majority(&survey.list_revisions(&plan.machines, &plan)) {
             return Ok(false);
         }
         let observation =
