@@ -1,6 +1,7 @@
 //! Requests between the nodes of a group. Each connection answers its requests in order.
 
 mod client;
+mod commit_notices;
 mod message;
 mod raft_client;
 mod server;

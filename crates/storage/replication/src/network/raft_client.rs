@@ -23,6 +23,7 @@ use tokio::task::spawn_blocking;
 use vireo_storage::{DamageHandling, Database, OpenImage, Position};
 
 use super::client::{Client, Connector, TimedRequest};
+use super::commit_notices::merge_commit_notices;
 use super::message::{Append, RaftRequest, Request, Response};
 use crate::log::RaftLog;
 use crate::retention::SnapshotActivity;
@@ -184,8 +185,8 @@ impl RaftNetworkV2<Types> for RaftClient {
     where
         S: Stream<Item = AppendEntriesRequest<Types>> + Send + Unpin + 'static,
     {
-        let requests =
-            input.map(|request| self.factory.build_append_request(self.node_id, request));
+        let requests = Box::pin(merge_commit_notices(input))
+            .map(|request| self.factory.build_append_request(self.node_id, request));
         let responses = self.client.send_requests(requests).map(convert_append_response);
         Box::pin(ready(Ok(responses.boxed())))
     }
