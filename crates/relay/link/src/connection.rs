@@ -6,6 +6,7 @@ use vireo_protocol::Receipt;
 use vireo_reliability::ProgressReporter;
 
 use crate::FrameCompactor;
+use crate::batching::Batching;
 use crate::chunks_in_transit::ChunksInTransit;
 use crate::credit::{ReceiveCredit, SendCredit};
 use crate::liveness::Liveness;
@@ -28,6 +29,7 @@ pub(crate) struct Connection {
     pub sent_receipt: Option<Receipt>,
     /// None while the connection has protocol version 3.
     pub compactor: Option<FrameCompactor>,
+    pub batching: Batching,
     progress_reporter: ProgressReporter<Duration>,
 }
 
@@ -49,6 +51,7 @@ impl Connection {
             chunks_in_transit: ChunksInTransit::default(),
             sent_receipt: None,
             compactor: None,
+            batching: Batching::default(),
             progress_reporter: ProgressReporter::default(),
         }
     }

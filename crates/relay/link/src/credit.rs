@@ -68,6 +68,8 @@ pub(crate) struct ReceiveCredit {
     demand_bytes: u64,
     /// The last result of [`Self::take_demand`].
     last_demand_bytes: u64,
+    /// The part of `completed_bytes` that the peer has not been told.
+    unreported_bytes: u64,
     is_report_due: bool,
     has_window_changed: bool,
 }
@@ -80,6 +82,7 @@ impl ReceiveCredit {
             granted_bytes: 0,
             demand_bytes: 0,
             last_demand_bytes: 0,
+            unreported_bytes: 0,
             is_report_due: true,
             has_window_changed: false,
         }
@@ -92,7 +95,7 @@ impl ReceiveCredit {
 
     pub fn complete_delivery(&mut self, byte_count: u64) {
         self.completed_bytes += byte_count;
-        self.is_report_due = true;
+        self.unreported_bytes += byte_count;
     }
 
     pub fn take_demand(&mut self) -> u64 {
@@ -113,14 +116,19 @@ impl ReceiveCredit {
     }
 
     pub fn is_report_due(&self) -> bool {
-        self.is_report_due
+        self.is_report_due || self.unreported_bytes > 0
+    }
+
+    /// Returns whether a due report may wait for another frame, because the peer has credit left.
+    pub fn is_report_deferrable(&self) -> bool {
+        !self.is_report_due && self.unreported_bytes < MAX_DEFERRED_BYTES
     }
 
     /// Returns a `Credit` frame if one is due, or if the window has changed.
     pub fn take_report(&mut self) -> Option<LinkFrame> {
         let Self { completed_bytes, window_bytes, .. } = *self;
-        let is_needed =
-            std::mem::take(&mut self.is_report_due) | std::mem::take(&mut self.has_window_changed);
+        let is_needed = self.is_report_due() || self.has_window_changed;
+        (self.unreported_bytes, self.is_report_due, self.has_window_changed) = (0, false, false);
         is_needed.then(|| {
             self.granted_bytes = self.granted_bytes.max(completed_bytes + window_bytes);
             LinkFrame::Credit { completed_bytes, window_bytes }
@@ -136,6 +144,8 @@ impl ReceiveCredit {
 /// Backlog fills any window, so without a weight a peer with much live traffic would get the same
 /// window as every other peer with a backlog.
 const LIVE_DEMAND_WEIGHT: u64 = 64;
+/// A third of the smallest window.
+const MAX_DEFERRED_BYTES: u64 = 4 << 10;
 /// Leaves room for replies, which need no credit.
 const READ_AHEAD_BYTES: u64 = 256 << 10;
 /// About 7,000 verdicts, which is the traffic of many ticks.

@@ -3,6 +3,7 @@
 //! No I/O: the caller owns sockets, clocks and randomness, so the relay and the simulator run the
 //! same [`Link`]. Times are durations since any fixed instant of a monotonic clock.
 
+mod batching;
 mod budget;
 mod chunks_in_transit;
 mod compaction;
@@ -16,6 +17,7 @@ mod recent_copies;
 mod send_queue;
 mod shares;
 
+pub use batching::needs_batching;
 pub use budget::{compute_windows, get_min_window_bytes};
 pub use compaction::FrameCompactor;
 pub use connection::ConnectionId;

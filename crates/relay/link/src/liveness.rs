@@ -13,6 +13,8 @@ pub(crate) struct Liveness {
     close_timer: StallTimer<Duration>,
     /// Its expiries are the dials of the peer's other nodes.
     failover_timer: StallTimer<Duration>,
+    /// Of a busy connection.
+    ping_interval: Duration,
     pinged_at: Duration,
     is_ping_unanswered: bool,
     /// The traffic in both directions since `counted_since`.
@@ -29,6 +31,7 @@ impl Liveness {
         let mut liveness = Self {
             close_timer: StallTimer::new(CLOSE_TIMEOUT),
             failover_timer: StallTimer::new(FAILOVER_TIMEOUT),
+            ping_interval: PING_INTERVAL,
             pinged_at: now,
             is_ping_unanswered: false,
             recent_bytes: 0,
@@ -39,6 +42,10 @@ impl Liveness {
         liveness.update_timers(|timer| timer.set_round_trip(round_trip));
         liveness.record_ping(now);
         liveness
+    }
+
+    pub fn set_batching(&mut self, is_enabled: bool) {
+        self.ping_interval = if is_enabled { BATCHING_PING_INTERVAL } else { PING_INTERVAL };
     }
 
     pub fn record_request(&mut self, now: Duration) {
@@ -112,7 +119,8 @@ impl Liveness {
     pub fn get_ping_time(&self, is_replicated: bool) -> Option<Duration> {
         let timeout = if is_replicated { FAILOVER_TIMEOUT } else { CLOSE_TIMEOUT };
         let silent_time = self.close_timer.get_silence_start().map(|start| start + timeout / 4);
-        let busy_time = (self.recent_bytes >= BUSY_BYTES).then_some(self.pinged_at + PING_INTERVAL);
+        let busy_time =
+            (self.recent_bytes >= BUSY_BYTES).then_some(self.pinged_at + self.ping_interval);
         silent_time.into_iter().chain(busy_time).min().filter(|_| !self.is_ping_unanswered)
     }
 
@@ -151,6 +159,8 @@ const CLOSE_TIMEOUT: Duration = Duration::from_secs(8);
 /// About one election, after which another of the peer's nodes can answer.
 const FAILOVER_TIMEOUT: Duration = Duration::from_secs(1);
 const PING_INTERVAL: Duration = Duration::from_millis(250);
+/// An unanswered request still causes a ping as soon as otherwise.
+const BATCHING_PING_INTERVAL: Duration = Duration::from_secs(1);
 /// Less traffic than `BUSY_BYTES` in `BUSY_PERIOD` (16 kbit/s) builds no queue and causes no ping.
 pub(crate) const BUSY_BYTES: u64 = 8 << 10;
 const BUSY_PERIOD: Duration = Duration::from_secs(4);

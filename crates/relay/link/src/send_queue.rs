@@ -2,7 +2,7 @@
 
 use std::collections::VecDeque;
 
-use vireo_protocol::{LinkFrame, PeerMessage, PullReply, PullResult, encode};
+use vireo_protocol::{LinkFrame, PeerMessage, PullReply, PullResult, Verdict, encode};
 
 /// Each batch has all ordinary frames, one bulk frame and a few chunks of attachments. So the chunks of
 /// moves and of attachments delay other frames, and each other, little.
@@ -68,11 +68,23 @@ impl SendQueue {
         self.ordinary_bytes
     }
 
+    /// Returns whether the queue has nothing but a few `Delivered` verdicts.
+    pub fn is_deferrable(&self) -> bool {
+        self.ordinary_frames.len() <= MAX_DEFERRED_FRAMES
+            && self.ordinary_frames.iter().all(is_delivered_verdict)
+            && self.bulk_frames.is_empty()
+            && self.attachment_frames.is_empty()
+    }
+
     pub fn is_empty(&self) -> bool {
         self.ordinary_frames.is_empty()
             && self.bulk_frames.is_empty()
             && self.attachment_frames.is_empty()
     }
+}
+
+fn is_delivered_verdict(frame: &LinkFrame) -> bool {
+    matches!(frame, LinkFrame::Message(PeerMessage::FlowReply(reply)) if reply.verdict == Verdict::Delivered)
 }
 
 fn has_release(frame: &LinkFrame) -> bool {
@@ -121,6 +133,7 @@ const MAX_BYTES_BEFORE_EPHEMERAL: u64 = 128 << 10;
 const MIN_BULK_BYTES: u64 = 64 << 10;
 const MAX_ORDINARY_BYTES: u64 = 8 << 20;
 const MAX_UNCONNECTED_BYTES: u64 = 64 << 10;
+const MAX_DEFERRED_FRAMES: usize = 16;
 const MAX_BULK_FRAMES: usize = 64;
 /// A peer requests at most this many chunks of attachments at once.
 pub const MAX_ATTACHMENT_FRAMES: usize = 128;

@@ -73,6 +73,48 @@ fn recent_deliveries_raise_the_read_limit_for_their_verdicts_up_to_a_bound() {
 }
 
 #[test]
+fn verdict_and_credit_wait_for_a_delivery_or_the_next_period_only_while_batching() {
+    let now = std::time::Duration::ZERO;
+    let mut link = Link::new(now, IDS[0], IDS[1], 0);
+    let id = link.handle_connection(now, Origin::Dialed, now, PROTOCOL_VERSION).unwrap();
+    let count_frames = |link: &mut Link| link.poll_transmit(id, || None).len();
+    let send_delivery = |link: &mut Link| {
+        let message = PeerMessage::FlowRequest(create_request(0));
+        let user = CreditUser { partition_index: 0, class: vireo_core::TrafficClass::Live };
+        link.reserve_credit(user, message.get_credit_bytes() as u64);
+        link.send_frame(now, LinkFrame::Message(message));
+        count_frames(link)
+    };
+    let send_verdict = |link: &mut Link, verdict, credit_bytes| {
+        let request = create_request(1);
+        let (flow, key) = (request.flow(), request.key());
+        let reply = FlowReply { flow, key, incarnation: 1, attempt: 0, verdict };
+        link.send_frame(now, LinkFrame::Message(PeerMessage::FlowReply(reply)));
+        link.complete_delivery(id, credit_bytes);
+        count_frames(link)
+    };
+    send_delivery(&mut link);
+    link.start_batching_period(false);
+    assert_eq!(send_verdict(&mut link, Verdict::Delivered, 100), 2);
+
+    assert_eq!(send_delivery(&mut link), 1);
+    link.start_batching_period(true);
+    assert_eq!(send_verdict(&mut link, Verdict::Delivered, 100), 0);
+    assert_eq!(send_delivery(&mut link), 3);
+    assert_eq!(send_verdict(&mut link, Verdict::RetryLater, 100), 2);
+    assert_eq!(send_verdict(&mut link, Verdict::Delivered, 4096), 2);
+    assert_eq!(send_verdict(&mut link, Verdict::Delivered, 100), 0);
+    link.start_batching_period(true);
+    assert_eq!(count_frames(&mut link), 2);
+    assert_eq!(send_verdict(&mut link, Verdict::Delivered, 100), 0);
+
+    // The last period had no delivery.
+    link.start_batching_period(true);
+    assert_eq!(count_frames(&mut link), 2);
+    assert_eq!(send_verdict(&mut link, Verdict::Delivered, 100), 2);
+}
+
+#[test]
 fn envelope_of_790_bytes_takes_under_1000_with_a_receipt_in_each_direction() {
     let mut pair = Pair::new();
     let mut exchange_message = |index: u64| {

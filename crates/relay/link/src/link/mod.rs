@@ -186,14 +186,30 @@ impl Link {
         {
             connection.send_credit.record_delivery(credit_bytes);
             chunk_id.into_iter().for_each(|id| connection.chunks_in_transit.record_chunk(id));
+            connection.batching.has_sent_delivery |= credit_bytes > 0;
         }
     }
 
     /// Returns whether [`Self::poll_transmit`] has frames.
     pub fn has_output(&self) -> bool {
         self.connection.as_ref().is_some_and(|connection| {
-            !self.queue.is_empty() || connection.receive_credit.is_report_due()
+            let credit = &connection.receive_credit;
+            let is_deferred = connection.batching.is_deferring()
+                && credit.is_report_deferrable()
+                && self.queue.is_deferrable();
+            !is_deferred && (!self.queue.is_empty() || credit.is_report_due())
         })
+    }
+
+    /// Releases the deferred frames. If `is_enabled` and the last period had a delivery, verdicts
+    /// and credit then wait for another frame or for the next call. See [`crate::needs_batching`].
+    pub fn start_batching_period(&mut self, is_enabled: bool) {
+        if let Some(connection) = &mut self.connection {
+            let has_frames = !self.queue.is_empty() || connection.receive_credit.is_report_due();
+            let is_enabled = is_enabled && self.peer != self.local;
+            connection.batching.start_period(is_enabled, has_frames);
+            connection.liveness.set_batching(is_enabled);
+        }
     }
 
     /// Returns the next frames to write. Call it again only when the socket has accepted them.
@@ -209,6 +225,7 @@ impl Link {
         else {
             return Vec::new();
         };
+        connection.batching.is_write_due = false;
         let mut frames = self.queue.take_batch();
         if let Some(credit) = connection.receive_credit.take_report() {
             // Before the bulk frame, if there is one.

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use tokio::time::sleep;
 use vireo_core::{Input, LinkState};
-use vireo_link::{Link, compute_windows};
+use vireo_link::{Link, compute_windows, needs_batching};
 use vireo_protocol::RelayId;
 
 use super::peer::Peer;
@@ -63,8 +63,12 @@ impl Leader {
             let (connected_peers, demands): (Vec<_>, Vec<_>) =
                 peers.iter().filter_map(|peer| Some((peer, self.check_link(peer)?))).unzip();
             let windows = compute_windows(&demands, self.relay.core_count);
+            let is_batching = needs_batching(&demands);
             for (peer, window_bytes) in connected_peers.into_iter().zip(windows) {
-                peer.update_link(&self, |link, _| link.set_window(window_bytes));
+                peer.update_link(&self, |link, _| {
+                    link.set_window(window_bytes);
+                    link.start_batching_period(is_batching);
+                });
             }
             sleep(CHECK_INTERVAL).await;
         }
