@@ -247,3 +247,12 @@ pub const WAIT_FOR_LEADERSHIP_HEADER: &str = "vireo-wait-for-leadership";
 pub const LEADER_HEADER: &str = "vireo-leader";
 /// The longest time between two messages of `GET /v1/leader`.
 pub const LEADER_REPORT_INTERVAL: std::time::Duration = std::time::Duration::from_secs(45);
+
+/// Returns the time over which a node with `connection_count` connections closes those of
+/// `GET /v1/leader`, once it is no longer a follower. Each device then opens another.
+pub fn compute_watch_closing_period(connection_count: u64) -> std::time::Duration {
+    const CLOSINGS_PER_SECOND: u64 = 300;
+    const MAX_PERIOD_MS: u64 = 30_000;
+    let period_ms = connection_count.saturating_mul(1000) / CLOSINGS_PER_SECOND;
+    std::time::Duration::from_millis(period_ms.min(MAX_PERIOD_MS))
+}

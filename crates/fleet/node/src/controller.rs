@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Result, bail};
 use futures_util::future::join_all;
 use vireo_fleet_core::{Action, CONTROLLER_LEASE_DURATION, Layout, Plan, Step};
-use vireo_protocol::MachineId;
+use vireo_protocol::{MachineId, compute_watch_closing_period};
 
 use crate::api::{MachineSettings, Request};
 use crate::{Fleet, FleetError, Survey};
@@ -24,6 +24,7 @@ pub async fn run_controller(fleet: &Fleet, report_step: impl Fn(&Plan, &Step)) -
         outage_starts: HashMap::new(),
         conflict_start: None,
         next_transfer_time: Instant::now(),
+        deletion_times: HashMap::new(),
     };
     let mut last_error = None;
     loop {
@@ -52,6 +53,8 @@ struct Controller<'a> {
     conflict_start: Option<Instant>,
     /// When the devices of the last cell whose leadership it transferred have had time to reconnect.
     next_transfer_time: Instant,
+    /// When each node that has left its cell has closed its leader watches, by machine and cell index.
+    deletion_times: HashMap<(usize, usize), Instant>,
 }
 
 impl Controller<'_> {
@@ -93,7 +96,7 @@ impl Controller<'_> {
             return Ok(true);
         }
         let mut steps = layout.decide_steps();
-        steps.retain(|step| self.admit_step(&layout, step));
+        self.pace_steps(&layout, &mut steps);
         let results =
             join_all(steps.iter().map(|step| self.execute_step(&plan, &survey, step))).await;
         let executed = steps.iter().zip(&results).filter(|(_, result)| matches!(result, Ok(true)));
@@ -102,19 +105,29 @@ impl Controller<'_> {
         Ok(executed_count > 0)
     }
 
-    /// Spaces the transfers of leadership, because each makes all devices of a cell log in again.
-    fn admit_step(&mut self, layout: &Layout, step: &Step) -> bool {
-        let (Action::TransferLeadership { .. }, now) = (&step.action, Instant::now()) else {
-            return true;
-        };
-        let is_due = now >= self.next_transfer_time;
-        if is_due {
+    /// Postpones the steps that would make too many devices reconnect at once.
+    fn pace_steps(&mut self, layout: &Layout, steps: &mut Vec<Step>) {
+        let (now, mut deletion_times) = (Instant::now(), std::mem::take(&mut self.deletion_times));
+        steps.retain(|step| {
             let node = layout.get_node(step.machine_index, step.cell_index);
             let connection_count = node.map_or(0, |node| node.connection_count);
-            let delay_s = connection_count as f64 / RECONNECTIONS_PER_SECOND;
-            self.next_transfer_time = now + Duration::from_secs_f64(delay_s);
-        }
-        is_due
+            match step.action {
+                Action::TransferLeadership { .. } if now < self.next_transfer_time => false,
+                Action::TransferLeadership { .. } => {
+                    let delay_s = connection_count as f64 / RECONNECTIONS_PER_SECOND;
+                    self.next_transfer_time = now + Duration::from_secs_f64(delay_s);
+                    true
+                }
+                Action::DeleteNode => {
+                    let key = (step.machine_index, step.cell_index);
+                    let period = compute_watch_closing_period(connection_count);
+                    let time = deletion_times.remove(&key).unwrap_or(now + period);
+                    self.deletion_times.insert(key, time);
+                    now >= time || period < IDLE_ROUND_DELAY
+                }
+                _ => true,
+            }
+        });
     }
 
     /// Waits for the leases of a controller that has ended. Of two that run, the one with fewer leases ends.
@@ -197,7 +210,7 @@ impl Controller<'_> {
     }
 }
 
-/// Well below what a machine admits, so that the devices have also reopened their leader watches.
+/// Well below what a machine admits, so that its backlog has drained before the next transfer.
 const RECONNECTIONS_PER_SECOND: f64 = 1200.0;
 const IDLE_ROUND_DELAY: Duration = Duration::from_secs(1);
 const BUSY_ROUND_DELAY: Duration = Duration::from_millis(200);

@@ -70,7 +70,7 @@ impl Watcher {
             let is_urgent = timeout(delay, dial_requested.notified()).await.is_ok();
             let mut has_become_leader = false;
             if let Some((mut stream, node_url)) = Box::pin(self.dial_follower(is_urgent)).await {
-                while !has_become_leader && let Some(url) = self.read_report(&mut stream).await {
+                while let Some(url) = self.read_report(&mut stream).await {
                     (has_become_leader, delay_index) = (url == node_url, 0);
                     self.leader_url = url.clone();
                     self.reports.send_replace(Some(url));
@@ -120,6 +120,6 @@ impl Watcher {
 /// The least time between two dials.
 const URGENT_BACKOFF: Backoff = Backoff::new(Duration::from_millis(200), MAX_DIAL_DELAY);
 const MAX_DIAL_DELAY: Duration = Duration::from_mins(10);
-/// Four times the first delay.
-const FAILOVER_DELAY_INDEX: u32 = 2;
+/// Twice the first delay.
+const FAILOVER_DELAY_INDEX: u32 = 1;
 const MAX_REPORT_DELAY: Duration = Duration::from_secs(15);

@@ -73,6 +73,13 @@ pub(crate) struct Client {
     permit: Arc<ConnectionPermit>,
 }
 
+impl Client {
+    /// Returns the number of all clients' connections to this node.
+    pub fn count_node_connections(&self) -> u64 {
+        self.permit.metrics.connections.get().unsigned_abs()
+    }
+}
+
 /// Returns the number of connections at which the listener stops accepting.
 pub fn get_connection_limit(config: &ApiConfig) -> usize {
     let file_limit = getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX).min(u32::MAX.into());

@@ -13,10 +13,10 @@ use axum::response::Response;
 use hyper_util::rt::TokioIo;
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use tokio::sync::watch;
-use tokio::time::timeout;
+use tokio::time::{sleep, timeout};
 use tungstenite::handshake::server::create_response_with_body;
 use tungstenite::protocol::frame::coding::{Data, OpCode};
-use vireo_protocol::{ApiError, ErrorCode, LEADER_REPORT_INTERVAL};
+use vireo_protocol::{ApiError, ErrorCode, LEADER_REPORT_INTERVAL, compute_watch_closing_period};
 use vireo_replication::Status;
 
 use super::{Problem, ServiceState};
@@ -43,7 +43,10 @@ pub(super) async fn upgrade_to_leader_watch(
             upgraded.downcast::<TokioIo<HttpStream>>().expect("the listener serves that type");
         drop(parts.read_buf);
         client.write_hold.set_held(false);
-        if let Err(error) = report_leaders(parts.io.into_inner(), status).await {
+        let get_closing_delay = || {
+            compute_watch_closing_period(client.count_node_connections()).mul_f64(rand::random())
+        };
+        if let Err(error) = serve_watch(parts.io.into_inner(), status, get_closing_delay).await {
             tracing::debug!(%error, %client.address, "a leader watch ended");
         }
         drop(client);
@@ -51,18 +54,46 @@ pub(super) async fn upgrade_to_leader_watch(
     Ok(response)
 }
 
-/// Returns when the device sends anything, or this node has known no leader for [`MAX_ELECTION_TIME`].
+/// Returns when the device sends anything, or `get_closing_delay` after this node has stopped being a
+/// working follower. The delay spreads the devices' handshakes with another.
+async fn serve_watch(
+    mut stream: impl AsyncRead + AsyncWrite + Unpin,
+    status: watch::Receiver<Status>,
+    get_closing_delay: impl Fn() -> Duration,
+) -> io::Result<()> {
+    let mut own_status = status.clone();
+    let wait_while_leading = async {
+        _ = own_status.wait_for(|status| status.is_leader).await;
+        sleep(MIN_LEADER_CLOSING_DELAY + get_closing_delay()).await
+    };
+    let end = tokio::select! {
+        end = report_leaders(&mut stream, status) => end?,
+        () = wait_while_leading => return Ok(()),
+    };
+    if end == WatchEnd::NoLeader {
+        _ = timeout(get_closing_delay(), stream.read_u8()).await;
+    }
+    Ok(())
+}
+
+#[derive(PartialEq)]
+enum WatchEnd {
+    DeviceClosed,
+    /// The node has left its group, or has known no leader for [`MAX_ELECTION_TIME`].
+    NoLeader,
+}
+
 async fn report_leaders(
     mut stream: impl AsyncRead + AsyncWrite + Unpin,
     mut status: watch::Receiver<Status>,
-) -> io::Result<()> {
+) -> io::Result<WatchEnd> {
     loop {
         let wait_for_leader = async {
             let status = status.wait_for(|status| status.leader.is_some() || !is_member(status));
             get_leader_url(&*status.await.ok()?).map(str::to_owned)
         };
         let Ok(Some(url)) = timeout(MAX_ELECTION_TIME, wait_for_leader).await else {
-            return Ok(());
+            return Ok(WatchEnd::NoLeader);
         };
         let mut message = Vec::new();
         append_message(&mut message, OpCode::Data(Data::Binary), url.as_bytes());
@@ -74,7 +105,7 @@ async fn report_leaders(
         };
         tokio::select! {
             _ = timeout(LEADER_REPORT_INTERVAL, wait_for_change) => {}
-            _ = stream.read_u8() => return Ok(()),
+            _ = stream.read_u8() => return Ok(WatchEnd::DeviceClosed),
         }
     }
 }
@@ -91,13 +122,17 @@ fn get_leader_url(status: &Status) -> Option<&str> {
 
 /// After this long without a leader, the node may be the one that is cut off.
 const MAX_ELECTION_TIME: Duration = Duration::from_secs(10);
+/// A new leader first reports itself.
+const MIN_LEADER_CLOSING_DELAY: Duration = Duration::from_secs(1);
 
 #[cfg(test)]
 mod tests {
-    use tokio::time::{Instant, sleep};
+    use tokio::time::Instant;
     use vireo_replication::{Member, Role};
 
     use super::*;
+
+    const CLOSING_DELAY: Duration = Duration::from_secs(7);
 
     fn create_status(leader_url: Option<&str>) -> Status {
         let create_member = |url: &str| Member {
@@ -118,7 +153,7 @@ mod tests {
     async fn leader_is_reported_at_once_on_a_change_and_periodically_until_none_is_known() {
         let (sender, status) = watch::channel(create_status(Some("a")));
         let (stream, mut device) = tokio::io::duplex(64);
-        tokio::spawn(report_leaders(stream, status));
+        tokio::spawn(serve_watch(stream, status, || CLOSING_DELAY));
         let start_time = Instant::now();
         let mut read_report = async || {
             let mut message = [0; 3];
@@ -135,6 +170,27 @@ mod tests {
         assert_eq!(read_report().await, (Some(b'b'), election_time));
 
         sender.send_replace(create_status(None));
-        assert_eq!(read_report().await, (None, election_time + MAX_ELECTION_TIME));
+        assert_eq!(read_report().await, (None, election_time + MAX_ELECTION_TIME + CLOSING_DELAY));
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn watch_ends_after_the_closing_delay_at_a_new_leader_and_at_a_removed_node() {
+        for (new_status, expected_reports, expected_delay) in [
+            (
+                Status { is_leader: true, ..create_status(Some("b")) },
+                &b"\x82\x01a\x82\x01b"[..],
+                MIN_LEADER_CLOSING_DELAY + CLOSING_DELAY,
+            ),
+            (Status { is_ready: false, ..create_status(None) }, b"\x82\x01a", CLOSING_DELAY),
+        ] {
+            let (sender, status) = watch::channel(create_status(Some("a")));
+            let (stream, mut device) = tokio::io::duplex(64);
+            tokio::spawn(serve_watch(stream, status, || CLOSING_DELAY));
+            sleep(MAX_ELECTION_TIME).await;
+            sender.send_replace(new_status);
+            let (start_time, mut reports) = (Instant::now(), Vec::new());
+            device.read_to_end(&mut reports).await.unwrap();
+            assert_eq!((&reports[..], start_time.elapsed()), (expected_reports, expected_delay));
+        }
     }
 }
