@@ -108,3 +108,8 @@ The setup took 57, 519 and 30 s for the schedule, the registration and the conne
 
 What stands in the way, in this order: logins after a failover are paced by the leader's CPU and not by its link; a cell sends its peers and its followers a packet for every few messages; and on these hosts steal alone exceeds 100 ms.
 A network with an ordinary packet rate would remove much of that, and has not been tried. Nor has a store of 23 GB been moved, or a fleet been run beside 400 peers.
+
+## Fewer packets
+
+**Question.** A machine's tunnel carries about 70,000 packets/s in both directions together. How many of them does the nominal load take, for which connections, and do the changes below leave enough for a failover?
+One cell with its 71 peers and 14,000 devices could not be measured on the shared machine: its setup alone took 440 s. So six machines come first, and 24 only for what depends on the number of links.
