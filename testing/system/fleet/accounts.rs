@@ -1,5 +1,6 @@
 //! What users see of a fleet: one URL, its invites and blocks, hops, and the adoption of their relay.
 
+use futures_util::future::join_all;
 use serde_json::Value;
 use vireo_cluster::{ClusterSpec, FleetSpec, LocalFleet};
 use vireo_protocol::{AccountRequest, MessageStatus, RelayId, StandbyPolicy, StandbyPreferences};
@@ -52,6 +53,23 @@ async fn invite_of_the_fleet_admits_at_any_cell_and_its_url_is_the_home() {
             run_user_command(&federation, profile, &["account", "move", "--to", &fleet.url]).await;
         assert_eq!((&moved["home"], &moved["route_version"]), (&account["home"], &1.into()));
     }
+}
+
+#[tokio::test]
+async fn move_to_a_fleet_succeeds_if_a_concurrent_one_to_another_of_its_cells_wins() {
+    let federation = start_federation(Some(FleetSpec { cell_count: 2, ..FleetSpec::new(3) })).await;
+    let fleet = federation.cluster().fleet().unwrap();
+    // Whichever cell answers at the fleet's URL, half of the other moves name a different one.
+    join_all((0..8).map(async |index| {
+        let client = federation.create_client(&format!("user-{index}"), 0).await;
+        let (cell, nodes) = &fleet.cells[index % 2];
+        let cell_url = format!("https://{}#{cell}", nodes[0].listeners[0].advertised_address);
+        let moves = [&cell_url, &fleet.url].map(|url| client.move_to(url, None, &drop));
+        let route = apply_timeout(join_all(moves)).await.pop().unwrap().unwrap();
+        assert!(fleet.cells.iter().any(|(cell, _)| *cell == route.home));
+        assert_eq!(federation.look_up_route(client.account()).await.unwrap().home, route.home);
+    }))
+    .await;
 }
 
 async fn allow_any_relay(federation: &TestFederation, account: &TestAccount) {

@@ -131,7 +131,17 @@ impl Client {
         }
         self.check_attachment_support(destination).await?;
         let placement = federation.sign_move(account_key, *current, destination);
-        let route = federation.place_account(placement, invite, on_progress).await?;
+        let route = match federation.place_account(placement, invite, on_progress).await {
+            // An interrupted call can have reached another cell of the same fleet.
+            Err(Error::Refused(error)) if error.code == ErrorCode::RouteConflict => {
+                let route = error.route.as_deref().filter(|route| route.rank() > current.rank());
+                let Some(&route) = route else { return Err(error.into()) };
+                let home = verify_route(federation, context.account, route)?.home;
+                let is_in_fleet = self.is_own_fleet(home, destination, relay_url, on_progress);
+                is_in_fleet.await?.then_some(route).ok_or(error)?
+            }
+            result => result?,
+        };
         context.session.update_route(route);
         context.maintain_account().await?;
         Ok(route)
