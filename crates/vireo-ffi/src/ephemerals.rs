@@ -1,10 +1,31 @@
-//! Ephemeral messages as UniFFI types.
+//! The calls for ephemeral messages, and their UniFFI types.
 
 use tokio::sync::{Mutex, mpsc};
 use vireo_client as client;
 
-use crate::Result;
+use crate::addresses::resolve_conversation;
 use crate::handle::ClientHandle;
+use crate::{Client, Result};
+
+#[uniffi::export(async_runtime = "tokio")]
+impl Client {
+    /// Sends up to 4 KiB to those devices of `recipient` that read their timeline now, in one attempt.
+    /// Nothing stores it, and it may be lost.
+    async fn send_ephemeral(&self, recipient: String, content: Vec<u8>) -> Result<()> {
+        self.0
+            .run_call(|client| async move {
+                Ok(client
+                    .send_ephemeral(resolve_conversation(&client, recipient).await?, content)
+                    .await?)
+            })
+            .await
+    }
+
+    /// Starts receiving ephemeral messages, and storing the timeline's entries.
+    async fn open_ephemerals(&self) -> Result<EphemeralStream> {
+        EphemeralStream::open(self.0.clone()).await
+    }
+}
 
 /// A decrypted ephemeral message whose sender has been verified.
 #[derive(uniffi::Record)]
