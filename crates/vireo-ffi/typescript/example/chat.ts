@@ -10,6 +10,8 @@ interface Relay {
   domain: string;
 }
 
+const PENDING_DELAY_MS = 200;
+
 /** `?profile=NAME` opens a second account in the same browser. */
 const profile = new URLSearchParams(location.search).get("profile") ?? "chat";
 const relays: Relay[] = await (await fetch("relays.json")).json();
@@ -18,7 +20,7 @@ addEventListener("unhandledrejection", ({ reason }) => showNotice(reason.message
 for (const select of document.querySelectorAll("select")) {
   select.append(...relays.map((relay) => new Option(relay.domain, relay.url)));
 }
-await runChat((await openAccount()) ?? (await signUp()));
+void openAccount().then(async (client) => runChat(client ?? (await signUp())));
 
 /** A profile is also missing after the browser has evicted it. */
 async function openAccount(): Promise<Client | undefined> {
@@ -51,6 +53,7 @@ async function runChat(client: Client): Promise<never> {
   getElement("#own-address").textContent = await client.getAddress();
   getElement("#app").hidden = false;
   addEventListener("online", () => client.retryNow());
+  document.onvisibilitychange = () => view.refresh();
   handleConversationActions(client, view);
 
   const homeSelect = getElement<HTMLSelectElement>("#home");
@@ -82,7 +85,9 @@ function handleConversationActions(client: Client, view: ChatView): void {
     tabs.postMessage(null);
   };
   const sendMessage = async (...values: Parameters<Client["send"]>) => {
-    const { key } = await client.send(...values);
+    // Shows the message as pending while the home is unreachable.
+    const timer = setTimeout(refreshTabs, PENDING_DELAY_MS);
+    const { key } = await client.send(...values).finally(() => clearTimeout(timer));
     refreshTabs();
     void client.waitForOutcome(key).then(refreshTabs);
   };
@@ -93,7 +98,19 @@ function handleConversationActions(client: Client, view: ChatView): void {
     getElement<HTMLDetailsElement>("details").open = false;
     refreshTabs();
   });
-  handleSubmit("#composer", (readField) => sendMessage(view.selectedId, readField("text")));
+  // The user can type the next message while this one waits.
+  getElement("#composer").onsubmit = async (event) => {
+    event.preventDefault();
+    const input = getElement<HTMLInputElement>("#composer [name=text]");
+    const text = input.value;
+    input.value = "";
+    try {
+      await sendMessage(view.selectedId, text);
+    } catch (error) {
+      input.value = text + input.value;
+      throw error;
+    }
+  };
   const photoInput = getElement<HTMLInputElement>("#photo");
   photoInput.onchange = async () => {
     const [recipient, file] = [view.selectedId, photoInput.files?.[0]];

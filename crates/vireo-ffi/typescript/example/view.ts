@@ -14,6 +14,7 @@ export class ChatView {
   readonly #attachments: AttachmentViews;
   #lastRender = Promise.resolve();
   #isRenderQueued = false;
+  #expiryTimer: ReturnType<typeof setTimeout> | undefined;
 
   constructor(
     readonly client: Client,
@@ -66,6 +67,15 @@ export class ChatView {
     getElement("#messages").replaceChildren(
       ...visibleMessages.map((message) => this.#createMessage(message, isAccepted)),
     );
+    this.#scheduleExpiry([...messages, ...conversations.map((conversation) => conversation.lastMessage)]);
+  }
+
+  /** No timeline entry reports that a message has disappeared. */
+  #scheduleExpiry(messages: (ConversationMessage | null)[]): void {
+    const delayMs = Math.min(...messages.map((message) => message?.expiresAtMs ?? Infinity)) - Date.now();
+    clearTimeout(this.#expiryTimer);
+    if (delayMs === Infinity) return;
+    this.#expiryTimer = setTimeout(() => this.refresh(), Math.min(Math.max(delayMs, 500), 60_000));
   }
 
   #createItem(id: string, conversation?: Conversation): HTMLElement {

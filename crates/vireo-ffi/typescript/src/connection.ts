@@ -93,11 +93,12 @@ export class Connection {
     for (const channel of [this.#announcements, this.#requests, this.#responses]) channel.close();
   }
 
-  #handleAnnouncement(announcement: Announcement): void {
-    if (announcement.type === "cleared") {
+  #handleAnnouncement({ type, leaderId }: Announcement): void {
+    const isKnown = this.#knownLeaderIds.has(leaderId);
+    if (type === "cleared" && isKnown) {
       this.close(new VireoError("no_account", `the browser has cleared the storage of profile "${this.profile}"`));
-    } else if (!this.#knownLeaderIds.has(announcement.leaderId)) {
-      this.#adoptLeader(announcement.leaderId);
+    } else if (type === "leader" && !isKnown) {
+      this.#adoptLeader(leaderId);
     }
   }
 

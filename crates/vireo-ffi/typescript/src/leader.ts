@@ -1,6 +1,6 @@
 /** Runs the calls of all tabs on the profile's only Rust client. */
 
-import * as bindings from "./generated/vireo_ffi.js";
+import initialize, * as bindings from "./generated/vireo_ffi.js";
 import {
   type Announcement,
   type Call,
@@ -9,6 +9,9 @@ import {
   type Request,
   type Response,
 } from "./messages.js";
+import { hasMarker, retryUntilReleased, sleep, writeMarker } from "./storage.js";
+
+const CHECK_INTERVAL_MS = 1000;
 
 type ExportedFunction = (callId: number, objectId: number, values: unknown[]) => Promise<unknown>;
 
@@ -37,18 +40,36 @@ export class Leader {
     this.#requests = new BroadcastChannel(this.#names.requests);
   }
 
-  start(): void {
-    this.#requests.onmessage = ({ data }: MessageEvent<Request>) => this.#handleRequest(data);
-    this.announce({ type: "leader", leaderId: this.#id });
+  /** Returns once the profile's storage has been cleared. */
+  async run(): Promise<void> {
+    const installation = this.#installStorage();
+    this.#requests.onmessage = ({ data }: MessageEvent<Request>) => installation.then(() => this.#handleRequest(data));
+    // Until this announcement, the tabs send their calls to the previous leader, and those fail.
+    this.#announce("leader");
+    await installation;
+    // Chromium still accepts writes to the open files, so the client would acknowledge messages that it has not stored.
+    while (await this.#hasStorage()) await sleep(CHECK_INTERVAL_MS);
+    this.#announce("cleared");
   }
 
-  announce(announcement: Announcement): void {
-    this.#announcements.postMessage(announcement);
+  async #installStorage(): Promise<void> {
+    await initialize();
+    await retryUntilReleased(() => bindings.installStorage(this.#names.directory));
+    await writeMarker(this.#names.directory, this.#id);
+  }
+
+  /** A tab that opens the profile after a clearing creates the directory again, with a leader of its own. */
+  #hasStorage(): Promise<boolean> {
+    return hasMarker(this.#names.directory, this.#id);
+  }
+
+  #announce(type: Announcement["type"]): void {
+    this.#announcements.postMessage({ type, leaderId: this.#id } satisfies Announcement);
   }
 
   #handleRequest(request: Request): void {
     if (request.type === "discover") {
-      this.announce({ type: "leader", leaderId: this.#id });
+      void this.#hasStorage().then((hasStorage) => this.#announce(hasStorage ? "leader" : "cleared"));
     } else if (request.leaderId === this.#id) {
       const connection = this.#getConnection(request.connectionId);
       if (request.type === "call") {
@@ -101,6 +122,8 @@ export class Leader {
         ? { callId, object: { ...value, leaderId: this.#id, methodNames: listMethodNames(value.objectType) } }
         : { callId, value };
     } catch (error) {
+      // After a trap, such as a failed allocation, the module's memory may be inconsistent.
+      if (error instanceof WebAssembly.RuntimeError) return reportError(error);
       const { code = "invalid_argument", detail = String(error) } = error as { code?: string; detail?: string };
       response = { callId, code, detail };
     }

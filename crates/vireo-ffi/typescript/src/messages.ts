@@ -36,7 +36,7 @@ export interface WorkerArguments {
 }
 
 /** A leader announces itself when it starts, and after each `discover`. */
-export type Announcement = { type: "leader"; leaderId: string } | { type: "cleared" };
+export type Announcement = { type: "leader" | "cleared"; leaderId: string };
 
 /** On the request channel. Only the leader with `leaderId` acts on a body. */
 export type Request = { type: "discover" } | (RequestBody & { leaderId: string; connectionId: string });

@@ -5,7 +5,7 @@ import { getNames } from "./messages.js";
 
 const RELEASE_TIMEOUT_MS = 10_000;
 const RETRY_INTERVAL_MS = 50;
-const CHECK_INTERVAL_MS = 1000;
+const MARKER_DIRECTORY = "leader";
 
 /** Deletes a profile with its keys and messages, if it exists. Fails with `in_use` while any tab has it open. */
 export async function deleteProfile(profile: string): Promise<void> {
@@ -37,17 +37,27 @@ export async function retryUntilReleased(attempt: () => Promise<void>): Promise<
   }
 }
 
-export async function waitForRemoval(directory: string): Promise<void> {
-  for (;;) {
-    await sleep(CHECK_INTERVAL_MS);
-    try {
-      await (await navigator.storage.getDirectory()).getDirectoryHandle(directory);
-    } catch (error) {
-      if (error instanceof DOMException && error.name === "NotFoundError") return;
-    }
+/** Replaces the marker in the profile's `directory` with an empty file of `name`. */
+export async function writeMarker(directory: string, name: string): Promise<void> {
+  const markers = await openMarkers(directory, true);
+  for await (const previous of markers.keys()) await markers.removeEntry(previous);
+  await markers.getFileHandle(name, { create: true });
+}
+
+export async function hasMarker(directory: string, name: string): Promise<boolean> {
+  try {
+    await (await openMarkers(directory, false)).getFileHandle(name);
+    return true;
+  } catch (error) {
+    return !(error instanceof DOMException && error.name === "NotFoundError");
   }
 }
 
-function sleep(durationMs: number): Promise<void> {
+async function openMarkers(directory: string, create: boolean): Promise<FileSystemDirectoryHandle> {
+  const profile = await (await navigator.storage.getDirectory()).getDirectoryHandle(directory);
+  return profile.getDirectoryHandle(MARKER_DIRECTORY, { create });
+}
+
+export function sleep(durationMs: number): Promise<void> {
   return new Promise((resolve) => setTimeout(resolve, durationMs));
 }

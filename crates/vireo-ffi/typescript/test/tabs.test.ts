@@ -124,3 +124,19 @@ test("after its storage is cleared, each tab stops, and the exported key restore
   while (!texts) await testbed.runCommand("evicted", ["timeline"]);
   assert.deepEqual(texts, ["after the eviction"]);
 });
+
+test("a tab stops although another has opened the profile right after the clearing", options, async () => {
+  const { browser, account, leader } = await openTabs("recreated", 1);
+  const [tab, session] = await Promise.all([testbed.openTab(browser), browser.newCDPSession(leader)]);
+  await leader.evaluate(() => client.synchronize());
+  const reading = await leader.evaluateHandle(() => ({ code: getCode(readTexts(1)) }));
+  await session.send("Storage.clearDataForOrigin", { origin: testbed.webUrl, storageTypes: "all" });
+  const newAccount = await tab.evaluate(async (url) => {
+    globalThis.client = await vireo.Client.openOrCreate("test", url);
+    return client.getAccountId();
+  }, testbed.relays[0].url);
+  assert.notEqual(newAccount, account);
+  assert.equal(await reading.evaluate(({ code }) => code), "no_account");
+  await tab.evaluate((account) => client.send(account, "stored"), newAccount);
+  assert.deepEqual(await tab.evaluate(() => readTexts(1)), ["stored"]);
+});
