@@ -12,7 +12,7 @@ chunk_digest[i] = H(plaintext[i])
 digest          = H("vireo/attachment-digest/1" ‖ length ‖ chunk_digest[0] ‖ …)
 key             = H("vireo/attachment-key/1" ‖ salt ‖ digest)            salt: 32 secret random bytes
 id              = H("vireo/attachment-id/1" ‖ owner ‖ key ‖ digest ‖ length)[..16]
-ciphertext[i]   = ChaCha20-Poly1305(key, nonce = i, associated data = id, plaintext[i])
+ciphertext[i]   = AES-256-GCM(key, nonce = i, associated data = id, plaintext[i])
 descriptor      = {owner, key, digest, length, expires_at, name}         inside the message's encrypted content
 ```
 
@@ -23,7 +23,7 @@ digest, in the same buffer that it then encrypts.
 |---|---|
 | Nonce reuse: the file changes during an upload, between two attempts, or after a restore of the profile | The key is a function of the content, and a chunk that differs from the first pass is never encrypted. One (key, index) therefore has one plaintext, whatever the profile has stored or lost. |
 | A relay swaps, repeats, truncates or extends chunks | The nonce is the index, and the descriptor's length fixes the number of chunks and the length of each. |
-| A group member, who has the key, forges chunks together with a relay; a sender shows members different files under one descriptor (Poly1305 does not commit to its key) | The recipient compares `digest` before it commits the output. Until then the bytes are only in the partial file. |
+| A group member, who has the key, forges chunks together with a relay; a sender shows members different files under one descriptor (GCM does not commit to its key) | The recipient compares `digest` before it commits the output. Until then the bytes are only in the partial file. |
 | A sender names the id of another attachment, so that `attachment download ID` fetches its file instead | The id is not transmitted. Each device computes it from the owner, the key, the digest and the length. |
 | A relay confirms a guessed file | It sees only the id and the ciphertext, which depend on the salt. |
 | A stolen profile decrypts the file of a deleted message | Only messages hold descriptors. The row that resumes an upload has the salt and a hash of the digest, so it yields the key only to someone who has the file. It is deleted when a message refers to the upload. |

@@ -36,6 +36,7 @@ impl FromStr for AttachmentId {
     type Err = ParseError;
 
     fn from_str(text: &str) -> Result<Self, ParseError> {
+        let text = text.trim();
         let is_valid = text.len() == 32 && text.bytes().all(|byte| byte.is_ascii_hexdigit());
         let value = u128::from_str_radix(text, 16).ok().filter(|_| is_valid);
         value
@@ -68,6 +69,8 @@ pub enum AttachmentRequest {
     Delete(AttachmentId),
     /// Lists the attachments above an id, in order. Answered with `Attachments`, which is empty at the end.
     List(Option<AttachmentId>),
+    /// Deletes an attachment unless it is complete. Answered with `Done`.
+    Abort(AttachmentId),
 }
 
 /// Names one chunk of any account's attachment.
@@ -188,6 +191,11 @@ pub fn put_chunk(id: AttachmentId, index: u32, ciphertext: Blob) -> AccountCall<
 /// [`AttachmentRequest::Delete`].
 pub fn delete_attachment(id: AttachmentId) -> AccountCall<()> {
     crate::call::update_account(AccountRequest::Attachment(AttachmentRequest::Delete(id)))
+}
+
+/// [`AttachmentRequest::Abort`].
+pub fn abort_upload(id: AttachmentId) -> AccountCall<()> {
+    crate::call::update_account(AccountRequest::Attachment(AttachmentRequest::Abort(id)))
 }
 
 /// [`AttachmentRequest::List`].

@@ -217,6 +217,7 @@ fn add_attachment_frames(vectors: &mut Vectors, owner: AccountId) {
         put_chunk(id, 1, chunk.clone()).request,
         delete_attachment(id).request,
         list_attachments(Some(id)).request,
+        abort_upload(id).request,
     ];
     for request in requests.map(Request::Account).into_iter().chain([Request::GetChunk(query)]) {
         vectors.add_value("ClientFrame", &ClientFrame { request_id: 5, request });

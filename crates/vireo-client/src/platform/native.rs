@@ -59,4 +59,11 @@ pub mod task {
     ) -> JoinHandle<T> {
         tokio::task::spawn_blocking(operation)
     }
+
+    /// Runs `future`, which may block, on a thread of the blocking pool.
+    pub fn spawn_blocking_future<F: Future<Output: Send> + Send + 'static>(
+        future: F,
+    ) -> JoinHandle<F::Output> {
+        spawn_blocking(|| tokio::runtime::Handle::current().block_on(future))
+    }
 }

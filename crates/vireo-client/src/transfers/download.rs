@@ -3,6 +3,7 @@
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
+use futures_util::{StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
 use vireo_protocol::attachment::{
     CHUNK_BYTES, ChunkQuery, count_chunks, get_chunk, get_chunk_offset,
@@ -11,12 +12,13 @@ use vireo_protocol::{AccountId, Blob, ErrorCode};
 
 use super::TransferOptions;
 use super::channel::Channel;
-use super::storage::{AttachmentSink, convert_io_error, hash_chunks, run_io};
+use super::storage::{
+    AttachmentSink, MAX_JOB_COUNT, convert_io_error, hash_chunks, run_blocking_future, run_io,
+};
 use super::window::transfer_chunks;
 use crate::context::Context;
 use crate::conversations::attachments::report_unavailable_attachment;
 use crate::crypto::chunks::{ChunkCipher, ChunkDigest, hash_chunk, hash_file};
-use crate::profile::run_blocking;
 use crate::{Attachment, Error, Result};
 
 impl Context {
@@ -94,10 +96,7 @@ impl<Sink: AttachmentSink> Download<'_, Sink> {
         let fetch_chunk = |index| channel.send_request(get_chunk(ChunkQuery { owner, id, index }));
         let append_chunks = |chunks: Vec<Blob>| async move {
             let output = self.output.clone();
-            run_blocking(move || {
-                chunks.into_iter().try_for_each(|chunk| output.append_chunk(chunk))
-            })
-            .await?;
+            run_blocking_future(async move { output.append_chunks(chunks).await }).await?;
             self.report_progress();
             Ok(())
         };
@@ -128,18 +127,24 @@ impl<Sink: AttachmentSink> Output<Sink> {
         let chunk_count = (length / CHUNK_BYTES as u64) as u32;
         run_io(&sink, move |sink| sink.truncate(get_chunk_offset(chunk_count))).await?;
         let chunk_digests = Mutex::new(hash_chunks(&sink, length, chunk_count, options).await?);
-        Ok(Arc::new(Self { sink, cipher: ChunkCipher::new(attachment), chunk_digests }))
+        Ok(Arc::new(Self { sink, cipher: ChunkCipher::new(attachment).await, chunk_digests }))
     }
 
     fn count_chunks(&self) -> u32 {
         self.chunk_digests.lock().len() as u32
     }
 
-    fn append_chunk(&self, ciphertext: Blob) -> Result<()> {
-        let chunk = decrypt_chunk(&self.cipher, self.count_chunks(), ciphertext.0.into())?;
-        self.sink.append(&chunk).map_err(convert_io_error)?;
-        let digest = hash_chunk(&chunk);
-        self.chunk_digests.lock().push(digest);
+    async fn append_chunks(&self, ciphertexts: Vec<Blob>) -> Result<()> {
+        let open_chunk = |(ciphertext, index): (Blob, u32)| async move {
+            let chunk = decrypt_chunk(&self.cipher, index, ciphertext.0.into()).await?;
+            Result::<_>::Ok((hash_chunk(&chunk).await, chunk))
+        };
+        let indexed_chunks = ciphertexts.into_iter().zip(self.count_chunks()..);
+        let mut chunks = stream::iter(indexed_chunks).map(open_chunk).buffered(MAX_JOB_COUNT);
+        while let Some((digest, chunk)) = chunks.try_next().await? {
+            self.sink.append(&chunk).map_err(convert_io_error)?;
+            self.chunk_digests.lock().push(digest);
+        }
         Ok(())
     }
 
@@ -148,12 +153,12 @@ impl<Sink: AttachmentSink> Output<Sink> {
     }
 }
 
-pub(super) fn decrypt_chunk(
+pub(super) async fn decrypt_chunk(
     cipher: &ChunkCipher,
     index: u32,
     ciphertext: Vec<u8>,
 ) -> Result<Vec<u8>> {
-    cipher.decrypt_chunk(index, ciphertext).ok_or_else(|| {
+    cipher.decrypt_chunk(index, ciphertext).await.ok_or_else(|| {
         Error::AttachmentCorrupt(format!("chunk {index} is truncated, modified or out of place"))
     })
 }

@@ -4,12 +4,14 @@ use std::io;
 use std::sync::Arc;
 
 use bytes::Bytes;
+use futures_util::future::try_join_all;
 use futures_util::{StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
 use vireo_protocol::attachment::{CHUNK_TAG_BYTES, get_chunk_length, get_chunk_offset};
 
 use super::TransferOptions;
 use crate::crypto::chunks::{ChunkDigest, hash_chunk};
+use crate::platform::task::spawn_blocking_future;
 use crate::profile::run_blocking;
 use crate::{Error, Result};
 
@@ -119,11 +121,15 @@ pub(super) async fn hash_chunks(
     let source = source.clone();
     let hash_batch = move |start: u32| {
         let (source, indexes) = (source.clone(), start..chunk_count.min(start + BATCH_CHUNKS));
-        let hash = move |index| Ok(hash_chunk(&read_chunk(&*source, length, index)?));
-        run_blocking(move || indexes.map(hash).collect::<Result<Vec<_>>>())
+        run_blocking_future(async move {
+            let source = &*source;
+            let hash =
+                |index| async move { Ok(hash_chunk(&read_chunk(source, length, index)?).await) };
+            try_join_all(indexes.map(hash)).await
+        })
     };
     let starts = stream::iter((0..chunk_count).step_by(BATCH_CHUNKS as usize));
-    let batches = starts.map(hash_batch).buffered(MAX_THREAD_COUNT);
+    let batches = starts.map(hash_batch).buffered(MAX_JOB_COUNT);
     // A caller's timeout can then tell a slow disk from a stall.
     batches.inspect(|_| options.progress.send_modify(|_| {})).try_concat().await
 }
@@ -137,11 +143,19 @@ pub(super) async fn run_io<S: AttachmentSource, T: Send + 'static>(
     run_blocking(move || operation(&storage).map_err(convert_io_error)).await
 }
 
+/// Runs `future` on a thread that may block.
+pub(super) async fn run_blocking_future<T: Send + 'static>(
+    future: impl Future<Output = Result<T>> + Send + 'static,
+) -> Result<T> {
+    spawn_blocking_future(future).await.map_err(|_| Error::Closed)?
+}
+
 pub(super) fn convert_io_error(error: io::Error) -> Error {
     error.downcast().unwrap_or_else(|error| Error::File(error.to_string()))
 }
 
 /// In a browser, a batch holds up the client's only thread.
 const BATCH_CHUNKS: u32 = if cfg!(target_family = "wasm") { 4 } else { 64 };
-/// The blocking threads of one transfer. Each has a heap of its own, of about 0.7 MiB.
-pub(super) const MAX_THREAD_COUNT: usize = 3;
+/// The concurrent jobs of one transfer. A native one has a thread, with a heap of about 0.7 MiB. A browser's mostly
+/// waits for Web Crypto.
+pub(super) const MAX_JOB_COUNT: usize = if cfg!(target_family = "wasm") { 16 } else { 3 };

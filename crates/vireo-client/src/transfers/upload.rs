@@ -14,13 +14,14 @@ use vireo_protocol::{ApiError, Blob, ErrorCode, Timestamp};
 use super::TransferOptions;
 use super::channel::Channel;
 use super::download::{convert_missing_error, decrypt_chunk};
-use super::storage::{AttachmentSource, MAX_THREAD_COUNT, hash_chunks, read_chunk, run_io};
+use super::storage::{
+    AttachmentSource, MAX_JOB_COUNT, hash_chunks, read_chunk, run_blocking_future, run_io,
+};
 use super::window::transfer_chunks;
 use crate::attachment::sanitize_name;
 use crate::context::Context;
 use crate::crypto::chunks::{ChunkCipher, derive_key, derive_salt, hash_file};
 use crate::profile::attachments::{finish_release, list_released_attachments, reserve_salt};
-use crate::profile::run_blocking;
 use crate::{Attachment, Error, Result};
 
 impl Context {
@@ -44,14 +45,14 @@ impl Context {
             name: sanitize_name(name),
         };
         attachment.key = self.choose_key(&attachment, options).await?;
-        let shared = Arc::new((source.clone(), ChunkCipher::new(&attachment), chunk_digests));
-        let (shared, threads) = (&shared, &Semaphore::new(MAX_THREAD_COUNT));
+        let shared = Arc::new((source.clone(), ChunkCipher::new(&attachment).await, chunk_digests));
+        let (shared, jobs) = (&shared, &Semaphore::new(MAX_JOB_COUNT));
         let encrypt_chunk = |index| async move {
-            let (shared, _permit) = (shared.clone(), threads.acquire().await);
-            run_blocking(move || {
+            let (shared, _permit) = (shared.clone(), jobs.acquire().await);
+            run_blocking_future(async move {
                 let (source, cipher, chunk_digests) = &*shared;
                 let chunk = read_chunk(&**source, length, index)?;
-                let chunk = cipher.encrypt_chunk(index, chunk, chunk_digests);
+                let chunk = cipher.encrypt_chunk(index, chunk, chunk_digests).await;
                 chunk.map(Blob::from).ok_or_else(create_changed_error)
             })
             .await
@@ -71,14 +72,14 @@ impl Context {
         options: &TransferOptions,
     ) -> Result<StoredAttachment> {
         let (channel, cipher) =
-            (Channel::open(self, attachment.length), ChunkCipher::new(attachment));
+            (Channel::open(self, attachment.length), ChunkCipher::new(attachment).await);
         let (owner, id, channel, cipher) = (attachment.owner, attachment.id(), &channel, &cipher);
         let fetch_chunk = |index| async move {
             let result =
                 channel.send_request(attachment::get_chunk(ChunkQuery { owner, id, index }));
             let chunk =
                 result.await.map_err(|error| convert_missing_error(self, attachment, error))?;
-            decrypt_chunk(cipher, index, chunk.to_vec()).map(|_| chunk)
+            decrypt_chunk(cipher, index, chunk.to_vec()).await.map(|_| chunk)
         };
         self.store_chunks(channel, attachment, options, fetch_chunk).await
     }
@@ -203,12 +204,9 @@ impl Context {
             | AttachmentExpired(_)
             | AttachmentUnavailable(_),
         ) = result
-            && let Ok(stored) =
-                channel.send_request(attachment::create_attachment(id, length)).await
-            && !stored.is_complete()
         {
-            // Only a concurrent call with the same content can complete the upload. If this fails, it expires.
-            drop(channel.send_request(attachment::delete_attachment(id)).await);
+            // A concurrent call with the same content may have completed the upload. If this fails, it expires.
+            drop(channel.send_request(attachment::abort_upload(id)).await);
         }
         result
     }

@@ -1,12 +1,16 @@
 //! A changed file, modified chunks and a failing output never give a wrong result.
 
+use std::future::poll_fn;
 use std::io::{self, Write};
 use std::os::unix::fs::FileExt;
+use std::pin::pin;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
+use std::task::Poll;
 
 use base64::prelude::{BASE64_STANDARD_NO_PAD, Engine};
-use ring::aead::{Aad, CHACHA20_POLY1305, LessSafeKey, Nonce, UnboundKey};
+use bytes::Bytes;
+use ring::aead::{AES_256_GCM, Aad, LessSafeKey, Nonce, UnboundKey};
 use vireo_client::{
     Attachment, AttachmentSink, AttachmentSource, Error, MemorySink, TransferOptions,
 };
@@ -66,9 +70,8 @@ async fn swapped_truncated_or_forged_chunks_never_reach_the_output() {
     download_content(&bob, &attachment).await.unwrap();
 
     // Each recipient has the key.
-    let key = LessSafeKey::new(
-        UnboundKey::new(&CHACHA20_POLY1305, &encode(&attachment)[32..64]).unwrap(),
-    );
+    let key =
+        LessSafeKey::new(UnboundKey::new(&AES_256_GCM, &encode(&attachment)[32..64]).unwrap());
     let forge_last_chunk = |length| {
         let (mut chunk, nonce) = (vec![0; length], [0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 2]);
         key.seal_in_place_append_tag(
@@ -222,4 +225,51 @@ async fn failed_upload_keeps_the_attachment_that_another_call_has_completed() {
     });
     assert_eq!(result.await.unwrap_err().to_code(), "attachment_changed");
     assert!(download_content(&alice, &attachment.unwrap()).await.unwrap() == content);
+}
+
+#[tokio::test]
+async fn failed_upload_keeps_an_attachment_that_is_completed_at_any_of_its_suspension_points() {
+    /// Fails the second pass of an upload.
+    struct ShrinkingSource(Bytes, AtomicBool);
+    impl AttachmentSource for ShrinkingSource {
+        fn get_length(&self) -> io::Result<u64> {
+            self.0.get_length()
+        }
+
+        fn read_at(&self, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
+            match self.1.swap(true, Relaxed) {
+                true => Err(io::ErrorKind::UnexpectedEof.into()),
+                false => self.0.read_at(offset, buffer),
+            }
+        }
+    }
+    let federation = TestFederation::start(1).await;
+    let alice = federation.create_client("alice", 0).await;
+    // Without a key, the suspended upload could hold the profile's lock.
+    let mut options = TransferOptions::default();
+    options.idempotency_key = Some("key".to_owned());
+    for max_poll_count in 1.. {
+        let content = generate_content(100);
+        let source = ShrinkingSource(content.clone(), AtomicBool::new(false));
+        let (mut upload, mut poll_count) =
+            (pin!(alice.upload_attachment_from(source, "name", &options)), 0);
+        let early_result = apply_timeout(poll_fn(|context| {
+            poll_count += 1;
+            match upload.as_mut().poll(context) {
+                Poll::Pending if poll_count == max_poll_count => Poll::Ready(None),
+                poll => poll.map(Some),
+            }
+        }));
+        if let Some(result) = early_result.await {
+            assert_eq!(result.unwrap_err().to_code(), "attachment_changed");
+            break;
+        }
+        let second_upload = alice.upload_attachment_from(content.clone(), "name", &options);
+        let attachment = apply_timeout(second_upload).await.unwrap();
+        // It succeeds if it finds no chunk missing.
+        drop(apply_timeout(upload).await);
+        assert!(download_content(&alice, &attachment).await.unwrap() == content);
+        alice.delete_attachment(attachment.id()).await.unwrap();
+    }
+    assert_eq!(alice.list_attachments().await.unwrap(), []);
 }

@@ -61,7 +61,8 @@ impl AccountTransaction<'_> {
             AttachmentRequest::PutChunk { id, index, ref ciphertext } => {
                 self.put_chunk(id, index, ciphertext)
             }
-            AttachmentRequest::Delete(id) => self.delete_attachment(id),
+            AttachmentRequest::Delete(id) => self.delete_attachment(id, true),
+            AttachmentRequest::Abort(id) => self.delete_attachment(id, false),
             AttachmentRequest::List(after) => self.list_attachments(after),
         }
     }
@@ -153,8 +154,9 @@ impl AccountTransaction<'_> {
         Ok(AccountResponse::Attachment(attachment))
     }
 
-    fn delete_attachment(&mut self, id: AttachmentId) -> RequestResult {
+    fn delete_attachment(&mut self, id: AttachmentId, may_be_complete: bool) -> RequestResult {
         if let Some(attachment) = self.transaction.read_row(&self.build_attachment_key(id))?
+            && (may_be_complete || !attachment.is_complete())
             && self.delete_chunks(attachment, &mut { WORK_LIMIT.row_count })
         {
             self.start_sweep();

@@ -29,6 +29,11 @@ pub fn spawn_blocking<T: 'static>(operation: impl FnOnce() -> T + 'static) -> Jo
     spawn(yield_to_event_loop().map(|_| operation()))
 }
 
+/// Like [`spawn_blocking`], for a `future` that may block.
+pub fn spawn_blocking_future<F: Future + 'static>(future: F) -> JoinHandle<F::Output> {
+    spawn(yield_to_event_loop().then(|_| future))
+}
+
 /// A future of a task's output, which fails if the task was aborted.
 pub struct JoinHandle<T> {
     output: Receiver<T>,
