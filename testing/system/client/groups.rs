@@ -396,3 +396,52 @@ async fn commands_print_the_documented_fields() {
     assert_eq!(federation.query("alice", &["group", "remove", group, &ids[2]]).await, expected);
     assert_eq!(federation.query("bob", &["group", "leave", group]).await["status"], "removed");
 }
+
+#[tokio::test]
+async fn device_that_is_linked_after_a_removal_knows_it_whether_or_not_its_approver_does() {
+    let federation = TestFederation::start(2).await;
+    let [alice, bob] = create_clients(&federation, ["alice", "bob"]).await;
+    let (account, known_group) = (bob.account(), create_group(&alice, &[&bob]).await);
+    let unread_group = create_group(&alice, &[&bob]).await;
+    remove_member(&alice, known_group, account).await;
+    wait_for_status(&bob, known_group, GroupStatus::Removed).await;
+    bob.close().await.unwrap();
+    remove_member(&alice, unread_group, account).await;
+
+    let bob = Client::open(federation.get_profile_path("bob")).await.unwrap();
+    let laptop = link_device(&federation, &bob, "laptop", false).await;
+    // One transaction queues the records of both groups for the new device.
+    wait_for_status(&laptop, known_group, GroupStatus::Removed).await;
+    let saved = apply_timeout(bob.send(Draft::new(account, "after the records"))).await.unwrap();
+    apply_timeout(bob.wait_for_outcome(saved.key)).await.unwrap();
+    laptop.synchronize().await.unwrap();
+    assert_eq!(laptop.get_group(unread_group).await.unwrap().status, GroupStatus::Removed);
+    let error = laptop.send(Draft::to_group(unread_group, "text")).await.unwrap_err();
+    assert_eq!(error.to_code(), "not_permitted");
+}
+
+#[tokio::test]
+async fn imported_device_learns_of_a_removal_from_the_device_that_reads_it_later() {
+    let federation = TestFederation::start(2).await;
+    let [alice, bob] = create_clients(&federation, ["alice", "bob"]).await;
+    let group = create_group(&alice, &[&bob]).await;
+    let account = bob.account();
+    bob.close().await.unwrap();
+    remove_member(&alice, group, account).await;
+    let bob = Client::open(federation.get_profile_path("bob")).await.unwrap();
+    let laptop = import_device(&federation, &bob, "laptop").await;
+    // The outbox announces the new list. The inbox has not started.
+    apply_timeout(bob.list_devices()).await.unwrap();
+    apply_timeout(bob.send(Draft::new(account, "text"))).await.unwrap();
+    wait_for_status(&laptop, group, GroupStatus::Member).await;
+    wait_for_status(&bob, group, GroupStatus::Removed).await;
+    wait_for_status(&laptop, group, GroupStatus::Removed).await;
+}
+
+/// Returns once the removal is in the timeline of `account`.
+async fn remove_member(admin: &Client, group: GroupId, account: AccountId) {
+    apply_timeout(admin.remove_members(group, &[account])).await.unwrap();
+    // The removal precedes this message in its flow.
+    let saved = apply_timeout(admin.send(Draft::new(account, "text"))).await.unwrap();
+    apply_timeout(admin.wait_for_outcome(saved.key)).await.unwrap();
+}

@@ -14,7 +14,8 @@ use super::cipher::decrypt_once;
 use super::fallback::{replace_stored_key, update_stored_key};
 use super::prekeys::SuspectPrekeys;
 use super::ratchets::Ratchets;
-use crate::payload::group::{BodyKind, GroupLabel};
+use super::sealed_box::open_box;
+use crate::payload::group::{BodyKind, GroupLabel, SealedBox};
 use crate::payload::{Header, Payload, Purpose};
 use crate::peer::{Peer, Recipient};
 use crate::profile::device_lists::{load_device_list, store_device_list};
@@ -80,6 +81,15 @@ impl<'a> Opener<'a> {
     /// Makes the next message to `peer` start a session from the key in its last recorded header.
     pub fn record_session_request(&mut self, peer: Peer) {
         self.requesting_peers.insert(peer);
+    }
+
+    /// Opens a box for this device, or for one whose keys it has inherited.
+    pub fn open_box(&self, associated_data: &[u8], sealed: &SealedBox) -> Result<Option<Vec<u8>>> {
+        let results = self
+            .owners
+            .iter()
+            .map(|owner| open_box(self.database, *owner, associated_data, sealed));
+        results.filter_map(Result::transpose).next().transpose()
     }
 
     /// Decrypts a message out of timeline order.

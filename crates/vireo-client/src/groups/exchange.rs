@@ -12,6 +12,7 @@ use super::membership::{Change, Generation, RecordKind};
 use super::records::{Genesis, MAX_RECORD_BYTES, SignedRecord, compute_record_id, is_authentic};
 pub(crate) use super::state::GroupState;
 use super::state::Merge;
+use crate::copies::list_other_devices;
 use crate::payload::group::{GroupLabel, RecordId, RecordSummary};
 use crate::profile::groups::{GroupStatus, GroupSummary, Member};
 use crate::profile::outbox::{GroupJob, Job, queue_job};
@@ -283,6 +284,13 @@ impl Groups<'_> {
                 if let Some(summary) = peer_summary {
                     self.request_records(group, sender, None, summary)?;
                 }
+                // A removal can overtake the older records with which a new device gets the group.
+                if view.members.contains_key(&own)
+                    && (state.accepted_generation > 0 || self.reserve_invitation()?)
+                {
+                    state.unreported.clear();
+                    self.store_state(&state)?;
+                }
                 return Ok(Ok(EntryKind::Control));
             } else if state.get_status(&view, own) == GroupStatus::Invited
                 && !self.reserve_invitation()?
@@ -294,6 +302,12 @@ impl Groups<'_> {
         }
         self.publish_required_records(&mut state, &merge)?;
         self.report_merge(&mut state, &merge)?;
+        // No later message tells a device that the sender's list lacks, and this one may have sent it older records.
+        if merge.removed.contains(&own)
+            && !list_other_devices(self.database, own, self.own.device)?.is_empty()
+        {
+            self.queue_records(&state, own, state.list_proof(own))?;
+        }
         // An account that was added concurrently with this admin's changes has got none of them.
         let summary = state.summarize_records();
         if is_known && peer_summary != Some(summary) && state.membership.is_admin(&view, own) {

@@ -98,8 +98,9 @@ impl Groups<'_> {
                 && let Some(mut state) = GroupState::load(database, GroupId(id))?
             {
                 let view = state.membership.compute_view();
-                let status = state.get_status(&view, own);
-                if status != GroupStatus::Removed {
+                if state.get_status(&view, own) == GroupStatus::Removed {
+                    self.queue_records(&state, own, state.list_proof(own))?;
+                } else {
                     self.queue_records(&state, own, state.records.keys().copied().collect())?;
                     self.publish_records(&mut state, Vec::new(), &Merge::default())?;
                     self.store_state(&state)?;
@@ -175,9 +176,8 @@ impl Groups<'_> {
             let ids = if is_new { state.records.keys().copied().collect() } else { ids.clone() };
             self.queue_summarized_records(state, account, ids, Some(summary), is_new)?;
         }
-        for account in
-            removed.into_iter().filter(|account| *account != own.account).take(MAX_NOTIFIED_MEMBERS)
-        {
+        // A new device of this account needs the whole proof of a departure.
+        for account in removed.into_iter().take(MAX_NOTIFIED_MEMBERS) {
             self.queue_records(state, account, state.list_proof(account))?;
         }
         Ok(())

@@ -26,13 +26,14 @@ impl Genesis {
 
     pub fn validate(&self) -> Result<()> {
         let name = &self.name;
-        if name.is_empty() || name.len() > MAX_NAME_BYTES || name.contains(char::is_control) {
-            return Err(Error::InvalidArgument(format!(
-                "the group name has {} bytes; expected 1 to {MAX_NAME_BYTES}, without control characters",
-                name.len()
-            )));
-        }
-        Ok(())
+        let detail = if name.is_empty() || name.len() > MAX_NAME_BYTES {
+            format!("the group name has {} bytes; expected 1 to {MAX_NAME_BYTES}", name.len())
+        } else if name.contains(char::is_control) {
+            format!("the group name {name:?} has a control character")
+        } else {
+            return Ok(());
+        };
+        Err(Error::InvalidArgument(detail))
     }
 }
 

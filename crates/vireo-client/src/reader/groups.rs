@@ -6,7 +6,6 @@ use vireo_protocol::MessageKey;
 use super::EntryReader;
 use crate::crypto::chains::{encode_notice_context, is_chain_exposed, store_inbound_chain};
 use crate::crypto::opener::{OpenError, create_unreadable_error};
-use crate::crypto::sealed_box::open_box;
 use crate::groups::Groups;
 use crate::groups::exchange::{Admission, Reading};
 use crate::payload::Payload;
@@ -71,10 +70,8 @@ impl<'a> EntryReader<'a> {
         sealed: &SealedBox,
         reading: Reading,
     ) -> Result<EntryKind, OpenError> {
-        // A device that the sender's list lacks learns of the change from the next message.
-        let Some(plaintext) =
-            open_box(self.database, self.recipient.device, &encode_notice_context(peer), sealed)?
-        else {
+        // A device without a key for it learns of the change from the next message.
+        let Some(plaintext) = self.opener.open_box(&encode_notice_context(peer), sealed)? else {
             return Ok(EntryKind::Control);
         };
         self.to_groups()
