@@ -12,7 +12,7 @@ use crate::device_list::compute_incarnation;
 use crate::message_id::HeaderId;
 use crate::payload::attributes::Attributes;
 use crate::peer::Recipient;
-use crate::profile::attributes::load_attributes;
+use crate::profile::attributes::{is_deletion_reported, load_attributes};
 use crate::profile::deliveries::replace_delivery_keys;
 use crate::profile::device_lists::load_own_device_list;
 use crate::profile::outbox::{Copies, Job, queue_job};
@@ -142,10 +142,18 @@ pub(crate) fn queue_copies(
     for (key, has_content) in keys {
         let record = load_record(database, key, has_content)?;
         // Every device reads a message to its own account from the timeline.
-        let Some(record) = record.filter(|record| record.recipient != account) else { continue };
-        let mut length = RECORD_BYTES + record.content.as_ref().map_or(0, |content| content.len());
-        if has_content && load_attributes(database, record.id)? != Attributes::default() {
-            length += ATTRIBUTES_BYTES;
+        let Some(mut record) = record.filter(|record| record.recipient != account) else {
+            continue;
+        };
+        let mut length = RECORD_BYTES;
+        if has_content {
+            let attributes = load_attributes(database, record.id)?;
+            // A device that was imported after the deletion would keep the content.
+            if is_deletion_reported(database, account, attributes.get_target_id(record.id))? {
+                record.content = None;
+            }
+            length += record.content.as_ref().map_or(0, |content| content.len());
+            length += if attributes == Attributes::default() { 0 } else { ATTRIBUTES_BYTES };
         }
         if length > free_bytes {
             batches.push((Vec::new(), Vec::new()));

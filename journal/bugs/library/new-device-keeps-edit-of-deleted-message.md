@@ -7,13 +7,15 @@
 **Cause, inferred from the log.** Another device had the edit in its outbox, and encrypted its copy for the new device before it read the deletion. That deletion precedes the
 new device's first entry.
 
-**Fix.** A device that has sealed or queued an edit sends the deletion notice again when it first reads it. That notice follows the edit in each
-timeline. Devices that already have the deletion show no second entry.
+**Fix.** A link includes the newest 32,768 deletions that the approver has read. The new device reads on from the approver's cursor, so it gets every
+later one from the timeline. The ids follow in parts without content, because ae6e30d refuses a longer state.
 
-**Not built.** A link could include the deleted ids. That changes the link's format, and misses a deletion that the approving device has not read.
+**Replaced.** In 8fbce974, the editing device repeated the notice. That left three gaps: the edit stayed until that device ran again; after `Scope::Account`, a
+queued edit could follow the repeated notice; and `Scope::Everyone` after `Scope::Account` was not repeated. The link had been rejected on the wrong
+assumption that it misses the deletions that the approver has not read.
 
-**Limits, from reading.** The edit stays on the new device until the editing device reads the deletion. After `Scope::Account` the outbox still sends
-a queued edit, so a device that is linked between the repeated notice and that edit's copy keeps it. Only the first notice of a message is repeated, so
-`Scope::Everyone` after `Scope::Account` does not reach a new device of the recipient.
+An imported device inherits nothing, but misses only a deletion that every other device has read. Those put no content of that message into a copy, and
+repeat the deletion after a received edit. Until one of them has read that edit, the imported device has it.
 
-**Test.** `deletion_follows_an_edit_that_was_sealed_before_the_deletion_was_read`, on in-memory profiles. Without the fix, no notice is queued.
+**Test.** `device_that_is_linked_after_a_deletion_erases_a_later_edit` and `..._a_later_copy_of_an_edit`. Both fail without the ids. For an imported device:
+`edit_of_a_deleted_message_is_followed_by_its_deletion_for_an_imported_device` and `copy_of_an_edit_has_no_content_after_a_deletion_for_the_account`.

@@ -1,14 +1,16 @@
 //! Encrypts and stores the state that a linked device inherits.
 
 use rusqlite::Connection;
-use vireo_protocol::{ApiError, Message, Prekey, Timestamp, decode};
+use vireo_protocol::{ApiError, Message, Prekey, Timestamp, decode, encode};
 
 use crate::addresses::{create_sender_notice, read_address_notice, seal_address_notice};
+use crate::conversations::deletion::{inherit_deletion, list_reported_deletions};
 use crate::crypto::inheritance::InheritedState;
 use crate::crypto::opener::{OpenError, Opener};
+use crate::crypto::sealed_box::seal_box;
 use crate::crypto::sealer::{Sealer, Sender};
 use crate::omitted_copies::{AddedAt, add_copy_target};
-use crate::payload::Purpose;
+use crate::payload::{Extension, Payload, Purpose};
 use crate::peer::{Peer, Recipient};
 use crate::profile::outbox::{RowId, insert_draft};
 use crate::profile::properties::Property;
@@ -41,12 +43,20 @@ pub(crate) fn seal_inherited_state(
         let prekey = Prekey { device, key: code.prekey, fallback: false };
         sealer.start_session(sender.account, missing, &[prekey])?;
     }
-    let part_count = state.len().div_ceil(MAX_CONTENT_BYTES);
-    let mut id = 0;
-    for (part_index, part) in state.chunks(MAX_CONTENT_BYTES).enumerate() {
+    // They follow in parts without content, because ae6e30d refuses a longer state. They are listed only now,
+    // because the home may have trimmed a deletion that this device has read since it loaded `state`.
+    let deletions = list_reported_deletions(database)?;
+    let state_parts = state.chunks(MAX_CONTENT_BYTES).map(|part| (part, &[][..]));
+    let deletion_parts = deletions.chunks(MAX_PART_DELETIONS).map(|ids| (&[][..], ids));
+    let parts = Vec::from_iter(state_parts.chain(deletion_parts));
+    let (part_count, mut id) = (parts.len(), 0);
+    for (part_index, (part, deletions)) in parts.into_iter().enumerate() {
         id = insert_draft(database, &Draft::new(sender.account, ""))??;
         let purpose = Purpose::DeviceLink { device, part_index, part_count };
-        if let Some(notice) = create_sender_notice(database, sender.account, part.len())? {
+        if !deletions.is_empty() {
+            let sealed = seal_box(&[code.device], DELETIONS_CONTEXT, &encode(&deletions));
+            sealer.add_extension(Extension::DeletedIds(sealed));
+        } else if let Some(notice) = create_sender_notice(database, sender.account, part.len())? {
             sealer.add_extension(seal_address_notice(
                 sealer.get_flow(sender.account),
                 &[code.device],
@@ -76,12 +86,9 @@ pub(crate) fn open_inherited_state(
             Ok(content) => {
                 bytes.extend(content);
                 let peer = Peer { account: part.flow.sender, device: part.flow.device };
-                read_address_notice(
-                    database,
-                    recipient,
-                    peer,
-                    &decode(&part.ciphertext).map_err(ApiError::from)?,
-                )?;
+                let payload = decode(&part.ciphertext).map_err(ApiError::from)?;
+                read_address_notice(database, recipient, peer, &payload)?;
+                store_deletions(database, &opener, &payload)?;
             }
             Err(OpenError::Unreadable(reason)) => return Err(create_error(reason)),
             Err(OpenError::Profile(error)) => return Err(error),
@@ -96,3 +103,21 @@ pub(crate) fn open_inherited_state(
     repairs.store(Repairs { database, own: recipient, now })?;
     Ok(account_seed)
 }
+
+/// Stores the deleted ids in `payload`, so that an edit, a copy or a resend that is still in transit is erased.
+fn store_deletions(database: &Connection, opener: &Opener<'_>, payload: &Payload) -> Result<()> {
+    for extension in payload.iter_extensions() {
+        if let Extension::DeletedIds(sealed) = extension
+            && let Some(plaintext) = opener.open_box(DELETIONS_CONTEXT, &sealed)?
+        {
+            for (author, id) in decode::<Vec<_>>(&plaintext).map_err(ApiError::from)? {
+                inherit_deletion(database, author, id)?;
+            }
+        }
+    }
+    Ok(())
+}
+
+const DELETIONS_CONTEXT: &[u8] = b"vireo/deleted-ids/1";
+/// 192 KiB.
+const MAX_PART_DELETIONS: usize = 4096;

@@ -84,33 +84,6 @@ pub(crate) fn delete_message(
     Ok(Some(queue_child_rows(database, queue_notices)?.0))
 }
 
-/// Sends the deletion of the own message `target` again if this device has sealed or queued an edit of it.
-///
-/// That edit can follow the first notice in a timeline, and a device that is linked between the two reads only the edit.
-pub(crate) fn repeat_deletion_after_edits(
-    database: &Connection,
-    own: AccountId,
-    target: Target,
-    is_for_everyone: bool,
-) -> Result<()> {
-    let sql = "SELECT recipient FROM sent_attributes CROSS JOIN sent USING (message_id)
-               WHERE target_id = ?1 AND device IS NULL
-               UNION ALL SELECT recipient FROM sent_attributes CROSS JOIN outbox_queued USING (message_id)
-               WHERE target_id = ?1 LIMIT 1";
-    let Some(recipient) = database.query_value(sql, [target.id.0])? else { return Ok(()) };
-    let job = Job::Notice(Notice::Deleted { author: own, target, is_for_everyone });
-    // The notices of the deleting device already follow its edits.
-    let sql = "SELECT 1 FROM outbox WHERE repeat_for = ? AND job = ?";
-    if database.prepare_cached(sql)?.exists((own.0, Encoded(&job)))? {
-        return Ok(());
-    }
-    let mut accounts = BTreeSet::from([own]);
-    if is_for_everyone {
-        accounts.extend(list_readers(database, recipient, target)?);
-    }
-    accounts.into_iter().try_for_each(|account| queue_job(database, account, &job, &[]).map(drop))
-}
-
 /// Lists the accounts that may have the message `target` to `recipient`.
 fn list_readers(
     database: &Connection,
@@ -162,6 +135,24 @@ pub(crate) fn mark_deletion_reported(
     let sql = "UPDATE deleted_messages SET is_reported = 1
                WHERE message_id = ? AND author = ? AND NOT is_reported";
     Ok(database.execute_cached(sql, (id.0, author.0))? > 0)
+}
+
+/// Lists the newest deletions that this device has read in the timeline, where a device that it links cannot.
+pub(crate) fn list_reported_deletions(database: &Connection) -> Result<Vec<(AccountId, HeaderId)>> {
+    let sql = "SELECT author, message_id FROM deleted_messages WHERE is_reported
+               ORDER BY deleted_at = 0 DESC, deleted_at DESC LIMIT ?";
+    let rows = database.query_rows(sql, [MAX_INHERITED_DELETIONS])?.into_iter();
+    Ok(rows.map(|(Encoded(author), Encoded(id))| (author, id)).collect())
+}
+
+/// Stores a deletion that the approver of this device has listed.
+pub(crate) fn inherit_deletion(
+    database: &Connection,
+    author: AccountId,
+    id: HeaderId,
+) -> Result<()> {
+    let sql = "REPLACE INTO deleted_messages (message_id, author, is_reported) VALUES (?, ?, 1)";
+    database.execute_cached(sql, (id.0, author.0)).map(drop)
 }
 
 /// `read_through` is the time of the last entry read.
@@ -269,3 +260,5 @@ fn erase_queued_jobs(database: &Connection, account: AccountId, ids: &[HeaderId]
 
 /// As long as the id of a shown message is kept.
 const DELETED_ID_RETENTION: Duration = Duration::from_hours(365 * 24);
+/// 1.5 MB of a link.
+const MAX_INHERITED_DELETIONS: usize = 32_768;

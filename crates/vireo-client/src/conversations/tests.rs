@@ -3,12 +3,14 @@
 
 use std::time::Duration;
 
-use vireo_protocol::{Blob, Cursor, Event, Message, Timestamp, encode};
+use vireo_protocol::limits::MAX_CIPHERTEXT_BYTES;
+use vireo_protocol::{AccountId, Blob, Cursor, Event, Message, Timestamp, encode};
 
-use super::deletion::{Reach, Scope, delete_message, erase_message};
+use super::deletion::{Reach, Scope, delete_message, erase_message, inherit_deletion};
 use super::expiry::erase_expired_messages;
 use super::index::index_history;
 use super::reading::Page;
+use crate::approvals::state::{load_link_state, open_inherited_state, seal_inherited_state};
 use crate::copies::queue_copies;
 use crate::crypto::prekeys::create_prekey_upload;
 use crate::crypto::sealer::{Label, Sealer};
@@ -18,13 +20,14 @@ use crate::payload::attributes::{Attributes, Edit, Expiry, Target};
 use crate::payload::notice::Notice;
 use crate::payload::{Extension, Original, Purpose};
 use crate::profile::attributes::store_attributes;
+use crate::profile::device_lists::load_own_device_list;
 use crate::profile::history::{insert_entry, load_cursor, store_cursor};
-use crate::profile::outbox::{Copies, Job, queue_job};
+use crate::profile::outbox::{Copies, Job, load_queued_row, queue_job};
 use crate::profile::sent::{SentRecord, store_own_record};
 use crate::profile::sql::{Encoded, Statements};
 use crate::reader::EntryReader;
 use crate::test_device::{FEDERATION, TestDevice};
-use crate::{Entry, EntryKind, MessageId, MessageKey, SentStatus};
+use crate::{Entry, EntryKind, LinkCode, MessageId, MessageKey, SentStatus};
 
 const ID: HeaderId = HeaderId([1; 16]);
 const TARGET: Target = Target { id: ID, key: None };
@@ -35,6 +38,16 @@ impl TestDevice {
         recipient: &Self,
         label: Label,
         attributes: Attributes,
+        content: &[u8],
+    ) -> Message {
+        self.seal_extended(recipient, label, Extension::Attributes(attributes), content)
+    }
+
+    fn seal_extended(
+        &self,
+        recipient: &Self,
+        label: Label,
+        extension: Extension,
         content: &[u8],
     ) -> Message {
         let (account, device) = (recipient.identity.account, recipient.identity.to_device());
@@ -49,7 +62,7 @@ impl TestDevice {
         if !sealer.select_sessions(account, &[device]).unwrap().is_empty() {
             sealer.start_session(account, device, &[upload.unwrap().prekeys[0].record]).unwrap();
         }
-        sealer.add_extension(Extension::Attributes(attributes));
+        sealer.add_extension(extension);
         sealer.encrypt_row(1, account, &[device], label, content).unwrap();
         sealer.store_changes().unwrap();
         self.take_sealed_messages().remove(0)
@@ -92,27 +105,35 @@ impl TestDevice {
         ))
     }
 
-    /// Stores the records that the outbox has after it has sealed an edit of `TARGET`.
-    fn store_own_edit(&self, recipient: &Self) {
-        let (id, key) = (HeaderId::generate(), MessageKey::new(Timestamp(5), [5; 10]));
-        let (recipient, content) = (recipient.identity.account, Some("secret, edited".into()));
-        let record = SentRecord { id, key, recipient, status: SentStatus::Pending, content };
-        store_own_record(&self.database, &record, START_CURSOR).unwrap();
-        let edit = Some(Edit { target: TARGET, revision: 1 });
-        store_attributes(&self.database, id, Attributes { edit, ..Attributes::default() }).unwrap();
+    /// Returns a device that has got the state of this one.
+    fn approve_device(&self) -> Self {
+        let (device, now) = (Self::new_unlisted(self.account_key.clone()), Timestamp::now());
+        let mut list = load_own_device_list(&self.database, self.identity.account).unwrap().record;
+        list.devices.push(device.identity.to_device());
+        self.set_devices(list.version + 1, list.devices);
+        let code = LinkCode::create(&device.database, &device.identity, now).unwrap();
+        let state = encode(&load_link_state(&self.database, None, now).unwrap());
+        seal_inherited_state(&self.database, &self.to_sender(), &code, &state).unwrap();
+        let parts = self.take_sealed_messages();
+        assert!(parts.iter().all(|part| part.ciphertext.len() <= MAX_CIPHERTEXT_BYTES));
+        open_inherited_state(&device.database, device.to_recipient(), &parts, now).unwrap();
+        device
     }
 
-    /// Lists `target` and `is_for_everyone` of each deletion notice that is queued for `recipient`.
-    fn list_queued_deletions(&self, recipient: &Self) -> Vec<(Target, bool)> {
-        let sql = "SELECT job FROM outbox_queued CROSS JOIN outbox USING (id) WHERE recipient = ?";
-        let rows = self.database.query_rows(sql, [recipient.identity.account.0]).unwrap();
-        let convert_row = |(Encoded(job),)| match job {
-            Job::Notice(Notice::Deleted { target, is_for_everyone, .. }) => {
-                Some((target, is_for_everyone))
-            }
-            _ => None,
-        };
-        rows.into_iter().filter_map(convert_row).collect()
+    /// Sends the copy of an edit of `TARGET` to `device` of the same account.
+    fn send_copied_edit(&self, device: &Self) {
+        let (id, key) = (HeaderId::generate(), MessageKey::new(Timestamp::now(), rand::random()));
+        let (recipient, content) = (AccountId([2; 32]), Some("secret, edited".into()));
+        let record = SentRecord { id, key, recipient, status: SentStatus::Pending, content };
+        let edit = Some(Edit { target: TARGET, revision: 1 });
+        let attributes = vec![(id, Attributes { edit, ..Attributes::default() })];
+        let (extension, records) = (Extension::CopiedAttributes(attributes), encode(&vec![record]));
+        device.store_message(&self.seal_extended(
+            device,
+            Purpose::Copies.into(),
+            extension,
+            &records,
+        ));
     }
 
     fn advance_cursor(&self) -> Cursor {
@@ -263,53 +284,80 @@ fn deletion_for_everyone_removes_the_queued_copies_and_resends() {
 }
 
 #[test]
-fn deletion_follows_an_edit_that_was_sealed_before_the_deletion_was_read() {
-    for is_for_everyone in [true, false] {
-        let (deleter, bob) = (TestDevice::generate(), TestDevice::generate());
-        let [editor, new_device] =
-            [(); 2].map(|()| TestDevice::new_unlisted(deleter.account_key.clone()));
-        let devices = [&deleter, &editor, &new_device];
-        for device in devices {
-            device.set_devices(2, devices.map(|device| device.identity.to_device()).into());
-        }
-        editor.store_own_edit(&bob);
-        // Neither reader has had the first deletion notice, which precedes its link.
-        let readers = [(&new_device, true), (&bob, is_for_everyone)];
-        for (reader, _) in readers {
-            editor.send_edit(reader, TARGET, 1, "secret, edited");
-            assert!(reader.has_plaintext());
-        }
-        for _ in 0..2 {
-            deleter.send_deletion(&editor, &deleter, TARGET, is_for_everyone);
-        }
-        let queued_notices = readers.map(|(reader, _)| editor.list_queued_deletions(reader));
-        for ((reader, is_in_scope), notices) in readers.into_iter().zip(queued_notices) {
-            assert_eq!(notices, Vec::from_iter(is_in_scope.then_some((TARGET, is_for_everyone))));
-            for (target, is_for_everyone) in notices {
-                editor.send_deletion(reader, &editor, target, is_for_everyone);
-            }
-            assert_eq!(reader.has_plaintext(), !is_in_scope);
-        }
+fn device_that_is_linked_after_a_deletion_erases_a_later_edit() {
+    let (alice, bob) = (TestDevice::generate(), TestDevice::generate());
+    // These fill the link's first part for deletions.
+    for _ in 0..4096 {
+        inherit_deletion(&bob.database, AccountId([0; 32]), HeaderId(rand::random())).unwrap();
+    }
+    // The recipient's deletion for its account, and the author's for everyone.
+    let carol = TestDevice::generate();
+    for (deleter, approver, is_for_everyone) in [(&carol, &carol, false), (&alice, &bob, true)] {
+        deleter.send_deletion(approver, &alice, TARGET, is_for_everyone);
+        let device = approver.approve_device().approve_device();
+        alice.send_edit(&device, TARGET, 1, "secret, edited");
+        assert!(!device.has_plaintext());
     }
 }
 
 #[test]
-fn deletion_is_not_repeated_by_its_sender_or_by_a_device_without_an_edit() {
+fn device_that_is_linked_after_a_deletion_erases_a_later_copy_of_an_edit() {
+    for is_for_everyone in [None, Some(false), Some(true)] {
+        let alice = TestDevice::generate();
+        erase_message(
+            &alice.database,
+            alice.to_recipient(),
+            alice.identity.account,
+            TARGET,
+            Reach::OwnAccount,
+        )
+        .unwrap();
+        if let Some(is_for_everyone) = is_for_everyone {
+            alice.approve_device().send_deletion(&alice, &alice, TARGET, is_for_everyone);
+        }
+        let device = alice.approve_device();
+        alice.send_copied_edit(&device);
+        // A deletion from one device is not inherited.
+        assert_eq!(device.has_plaintext(), is_for_everyone.is_none());
+    }
+}
+
+#[test]
+fn edit_of_a_deleted_message_is_followed_by_its_deletion_for_an_imported_device() {
     let (alice, bob) = (TestDevice::generate(), TestDevice::generate());
-    let other = TestDevice::new_unlisted(alice.account_key.clone());
-    for device in [&alice, &other] {
-        device.set_devices(2, vec![alice.identity.to_device(), other.identity.to_device()]);
+    alice.send_deletion(&bob, &alice, TARGET, true);
+    let imported = TestDevice::new_unlisted(bob.account_key.clone());
+    for device in [&bob, &imported] {
+        device.set_devices(2, vec![bob.identity.to_device(), imported.identity.to_device()]);
     }
-    alice.store_own_edit(&bob);
-    let author = alice.identity.account;
-    let notice = Notice::Deleted { author, target: TARGET, is_for_everyone: true };
-    queue_job(&alice.database, author, &Job::Notice(notice), &[]).unwrap();
-    for (sender, reader, expected_count) in [(&other, &alice, 1), (&alice, &other, 0)] {
-        let kind = sender.send_deletion(reader, &alice, TARGET, true);
-        assert!(matches!(kind, EntryKind::Deleted { .. }), "{kind:?}");
-        assert_eq!(reader.list_queued_deletions(&alice).len(), expected_count);
-        assert_eq!(reader.list_queued_deletions(&bob), []);
+    for device in [&bob, &imported] {
+        alice.send_edit(device, TARGET, 1, "secret, edited");
     }
+    assert!(imported.has_plaintext());
+    let row = load_queued_row(&bob.database, bob.identity.account, 0).unwrap();
+    let Some(Job::Notice(notice)) = row.and_then(|row| row.job) else {
+        panic!("expected a notice")
+    };
+    let (label, content) = (Purpose::Notice.into(), encode(&notice));
+    imported.store_message(&bob.seal_labeled(&imported, label, Attributes::default(), &content));
+    assert!(!imported.has_plaintext());
+}
+
+#[test]
+fn copy_of_an_edit_has_no_content_after_a_deletion_for_the_account() {
+    let alice = TestDevice::generate();
+    let (database, account) = (&alice.database, alice.identity.account);
+    alice.approve_device().send_deletion(&alice, &alice, TARGET, false);
+    let (id, key) = (HeaderId::generate(), MessageKey::new(Timestamp(5), [5; 10]));
+    let (recipient, content) = (AccountId([2; 32]), Some("secret, edited".into()));
+    let record = SentRecord { id, key, recipient, status: SentStatus::Pending, content };
+    store_own_record(database, &record, START_CURSOR).unwrap();
+    let edit = Some(Edit { target: TARGET, revision: 1 });
+    store_attributes(database, id, Attributes { edit, ..Attributes::default() }).unwrap();
+    let copies = Copies { keys: vec![(key, true)], devices: Vec::new(), attempt_count: 1 };
+    queue_copies(database, account, copies).unwrap();
+    let row = load_queued_row(database, account, 0).unwrap().unwrap();
+    assert_eq!(row.content, encode(&vec![SentRecord { content: None, ..record }]));
 }
 
 #[test]

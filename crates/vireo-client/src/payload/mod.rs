@@ -222,6 +222,8 @@ pub(crate) enum Extension {
     GroupNoticeKeys(SealedBox),
     /// An encrypted [`notice::AddressNotice`].
     Addresses(SealedBox),
+    /// The encrypted ids of deleted messages, in a [`Purpose::DeviceLink`] without content.
+    DeletedIds(SealedBox),
 }
 
 impl Extension {

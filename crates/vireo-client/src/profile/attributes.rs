@@ -1,6 +1,7 @@
 //! The attributes of this account's messages, from their entry into the outbox.
 
 use rusqlite::Connection;
+use vireo_protocol::AccountId;
 
 use super::sql::{Encoded, Statements};
 use crate::Result;
@@ -39,4 +40,14 @@ pub(crate) fn delete_obsolete_attributes(database: &Connection) -> Result<()> {
                WHERE NOT EXISTS (SELECT 1 FROM sent WHERE message_id = outer_row.message_id)
                AND NOT EXISTS (SELECT 1 FROM outbox_queued WHERE message_id = outer_row.message_id)";
     database.execute_cached(sql, []).map(drop)
+}
+
+/// Returns whether this device has read the deletion of the message `id`, which therefore applies to its whole account.
+pub(crate) fn is_deletion_reported(
+    database: &Connection,
+    author: AccountId,
+    id: HeaderId,
+) -> Result<bool> {
+    let sql = "SELECT 1 FROM deleted_messages WHERE message_id = ? AND author = ? AND is_reported";
+    Ok(database.prepare_cached(sql)?.exists((id.0, author.0))?)
 }
