@@ -59,6 +59,10 @@ pub(super) async fn run_command(
     let (client, mut options) = (invocation.open_client().await?, TransferOptions::default());
     let (value, text) = match subcommands.command {
         Command::Download { id, output, overwrite, allow_direct } => {
+            if output == Path::new("-") {
+                let detail = "--output must be a file, because it is verified at its end; for a file named \"-\", pass ./-";
+                return Err(Error::InvalidArgument(detail.to_owned()).into());
+            }
             (options.overwrite, options.allow_direct) = (overwrite, allow_direct);
             let attachment = find_attachment(invocation, client, id).await?;
             let download = client.download_attachment_with(&attachment, &output, &options);

@@ -234,7 +234,9 @@ pub(super) fn convert_error(error: anyhow::Error) -> anyhow::Error {
         }
         Error::UnknownGroup(_) => "; see `vireo group list`",
         Error::AccountExists(_) => "; see `vireo account show`, or pass another --profile",
-        Error::LoginRefused(_) => "; if it was revoked, run `vireo device link` in a new profile",
+        Error::LoginRefused(refusal) if refusal.code != ErrorCode::AccountNotFound => {
+            "; if it was revoked, run `vireo device link` in a new profile"
+        }
         Error::RelayMisbehaved(_) => {
             "; report this to its operator, or run `vireo account recover`"
         }
