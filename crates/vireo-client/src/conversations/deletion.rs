@@ -84,6 +84,33 @@ pub(crate) fn delete_message(
     Ok(Some(queue_child_rows(database, queue_notices)?.0))
 }
 
+/// Sends the deletion of the own message `target` again if this device has sealed or queued an edit of it.
+///
+/// That edit can follow the first notice in a timeline, and a device that is imported between the two reads only the edit.
+pub(crate) fn repeat_deletion_after_edits(
+    database: &Connection,
+    own: AccountId,
+    target: Target,
+    is_for_everyone: bool,
+) -> Result<()> {
+    let sql = "SELECT recipient FROM sent_attributes CROSS JOIN sent USING (message_id)
+               WHERE target_id = ?1 AND device IS NULL
+               UNION ALL SELECT recipient FROM sent_attributes CROSS JOIN outbox_queued USING (message_id)
+               WHERE target_id = ?1 LIMIT 1";
+    let Some(recipient) = database.query_value(sql, [target.id.0])? else { return Ok(()) };
+    let job = Job::Notice(Notice::Deleted { author: own, target, is_for_everyone });
+    // It is repeated once for each scope. The notices of the deleting device already follow its edits.
+    let sql = "SELECT 1 FROM outbox WHERE repeat_for = ? AND job = ?";
+    if database.prepare_cached(sql)?.exists((own.0, Encoded(&job)))? {
+        return Ok(());
+    }
+    let mut accounts = BTreeSet::from([own]);
+    if is_for_everyone {
+        accounts.extend(list_readers(database, recipient, target)?);
+    }
+    accounts.into_iter().try_for_each(|account| queue_job(database, account, &job, &[]).map(drop))
+}
+
 /// Lists the accounts that may have the message `target` to `recipient`.
 fn list_readers(
     database: &Connection,

@@ -105,6 +105,29 @@ impl TestDevice {
         ))
     }
 
+    /// Stores the records that the outbox has after it has sealed an edit of `TARGET`.
+    fn store_own_edit(&self, recipient: &Self) {
+        let (id, key) = (HeaderId::generate(), MessageKey::new(Timestamp(5), [5; 10]));
+        let (recipient, content) = (recipient.identity.account, Some("secret, edited".into()));
+        let record = SentRecord { id, key, recipient, status: SentStatus::Pending, content };
+        store_own_record(&self.database, &record, START_CURSOR).unwrap();
+        let edit = Some(Edit { target: TARGET, revision: 1 });
+        store_attributes(&self.database, id, Attributes { edit, ..Attributes::default() }).unwrap();
+    }
+
+    /// Lists `target` and `is_for_everyone` of each deletion notice that is queued for `recipient`.
+    fn list_queued_deletions(&self, recipient: &Self) -> Vec<(Target, bool)> {
+        let sql = "SELECT job FROM outbox_queued CROSS JOIN outbox USING (id) WHERE recipient = ?";
+        let rows = self.database.query_rows(sql, [recipient.identity.account.0]).unwrap();
+        let convert_row = |(Encoded(job),)| match job {
+            Job::Notice(Notice::Deleted { target, is_for_everyone, .. }) => {
+                Some((target, is_for_everyone))
+            }
+            _ => None,
+        };
+        rows.into_iter().filter_map(convert_row).collect()
+    }
+
     /// Returns a device that has got the state of this one.
     fn approve_device(&self) -> Self {
         let (device, now) = (Self::new_unlisted(self.account_key.clone()), Timestamp::now());
@@ -323,24 +346,64 @@ fn device_that_is_linked_after_a_deletion_erases_a_later_copy_of_an_edit() {
 }
 
 #[test]
-fn edit_of_a_deleted_message_is_followed_by_its_deletion_for_an_imported_device() {
+fn deletion_follows_an_edit_that_was_sealed_before_the_deletion_was_read() {
+    for is_for_everyone in [true, false] {
+        let (deleter, bob) = (TestDevice::generate(), TestDevice::generate());
+        let [editor, new_device] =
+            [(); 2].map(|()| TestDevice::new_unlisted(deleter.account_key.clone()));
+        let devices = [&deleter, &editor, &new_device];
+        for device in devices {
+            device.set_devices(2, devices.map(|device| device.identity.to_device()).into());
+        }
+        editor.store_own_edit(&bob);
+        // Neither reader has had the first deletion notice, which precedes its link.
+        let readers = [(&new_device, true), (&bob, is_for_everyone)];
+        for (reader, _) in readers {
+            editor.send_edit(reader, TARGET, 1, "secret, edited");
+            assert!(reader.has_plaintext());
+        }
+        for _ in 0..2 {
+            deleter.send_deletion(&editor, &deleter, TARGET, is_for_everyone);
+        }
+        let queued_notices = readers.map(|(reader, _)| editor.list_queued_deletions(reader));
+        for ((reader, is_in_scope), notices) in readers.into_iter().zip(queued_notices) {
+            assert_eq!(notices, Vec::from_iter(is_in_scope.then_some((TARGET, is_for_everyone))));
+            for (target, is_for_everyone) in notices {
+                editor.send_deletion(reader, &editor, target, is_for_everyone);
+            }
+            assert_eq!(reader.has_plaintext(), !is_in_scope);
+        }
+    }
+}
+
+#[test]
+fn deletion_is_not_repeated_by_its_sender_or_by_a_device_without_an_edit() {
     let (alice, bob) = (TestDevice::generate(), TestDevice::generate());
-    alice.send_deletion(&bob, &alice, TARGET, true);
-    let imported = TestDevice::new_unlisted(bob.account_key.clone());
-    for device in [&bob, &imported] {
-        device.set_devices(2, vec![bob.identity.to_device(), imported.identity.to_device()]);
+    let other = TestDevice::new_unlisted(alice.account_key.clone());
+    for device in [&alice, &other] {
+        device.set_devices(2, vec![alice.identity.to_device(), other.identity.to_device()]);
     }
-    for device in [&bob, &imported] {
-        alice.send_edit(device, TARGET, 1, "secret, edited");
+    alice.store_own_edit(&bob);
+    let author = alice.identity.account;
+    let notice = Notice::Deleted { author, target: TARGET, is_for_everyone: true };
+    queue_job(&alice.database, author, &Job::Notice(notice), &[]).unwrap();
+    for (sender, reader, expected_count) in [(&other, &alice, 1), (&alice, &other, 0)] {
+        let kind = sender.send_deletion(reader, &alice, TARGET, true);
+        assert!(matches!(kind, EntryKind::Deleted { .. }), "{kind:?}");
+        assert_eq!(reader.list_queued_deletions(&alice).len(), expected_count);
+        assert_eq!(reader.list_queued_deletions(&bob), []);
     }
-    assert!(imported.has_plaintext());
-    let row = load_queued_row(&bob.database, bob.identity.account, 0).unwrap();
-    let Some(Job::Notice(notice)) = row.and_then(|row| row.job) else {
-        panic!("expected a notice")
-    };
-    let (label, content) = (Purpose::Notice.into(), encode(&notice));
-    imported.store_message(&bob.seal_labeled(&imported, label, Attributes::default(), &content));
-    assert!(!imported.has_plaintext());
+}
+
+#[test]
+fn deletion_for_everyone_is_repeated_after_one_for_the_account() {
+    let (editor, bob) = (TestDevice::generate(), TestDevice::generate());
+    let deleter = editor.approve_device();
+    editor.store_own_edit(&bob);
+    for is_for_everyone in [false, true] {
+        deleter.send_deletion(&editor, &deleter, TARGET, is_for_everyone);
+    }
+    assert_eq!(editor.list_queued_deletions(&bob), [(TARGET, true)]);
 }
 
 #[test]

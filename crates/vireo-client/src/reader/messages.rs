@@ -148,9 +148,6 @@ impl EntryReader<'_> {
             && is_deleted(database, sender, id.header_id)?
         {
             kind.erase_content();
-            if let Some(Edit { target, .. }) = attributes.edit {
-                self.repeat_deletion(sender, id.header_id, target)?;
-            }
         }
         Ok(kind)
     }
