@@ -6,6 +6,7 @@ time; [docs/](../docs/) describes the current one.
 ## Whole system: where the time goes
 
 - [The baseline](baseline.md)
+- [Capacity and latency of release 1b487a5](capacity.md)
 - [What the fixes after 1b487a5 cost](cost-of-fixes.md)
 - [Where a message's time goes](data-plane.md)
 - [Where the time goes at full size (ae6e30d)](full-size.md)

@@ -1,7 +1,7 @@
 # Whole builds against earlier releases
 
 Most single changes were measured on a loaded machine. These runs had an otherwise idle 32-core AMD EPYC virtual machine, a new one for each group
-of runs. The manual has the commands and the remaining figures: [capacity](../docs/performance/capacity.md), [mirrors](../docs/performance/mirrors.md),
+of runs. The manual has the commands and the remaining figures: [capacity](capacity.md), [mirrors](../docs/performance/mirrors.md),
 [Redis](../docs/performance/comparison.md) and [operations](../docs/performance/operations.md).
 
 ## The tail at 45,000 messages/s each way
@@ -61,7 +61,7 @@ The CPU cost at a fixed rate is equal: a relay with spare time uses it for small
 ## Cost per message
 
 `vireo-bench compare testing/workloads/comparison/NAME.toml --baseline-binary 3adfe4f/vireo`.
-Medians of three alternating runs on the [32-core machine](../docs/performance/capacity.md), with at most 0.3% CPU steal. An exchange is one message in plus one out.
+Medians of three alternating runs on the [32-core machine](capacity.md), with at most 0.3% CPU steal. An exchange is one message in plus one out.
 
 | `busy.toml`: a 2-core relay at 6,000 messages/s each way | Release `3adfe4f` | `e466e2e` (range) |
 |---|---|---|

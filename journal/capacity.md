@@ -1,10 +1,10 @@
-# Capacity and latency of a relay
+# Capacity and latency of release 1b487a5
 
 Each run had a 32-core AMD EPYC virtual machine without AVX-512 IFMA for the relays, their mirrors, the directory and the driver. All shared one
 ext4 disk (0.2 ms per synchronous write, about 2 GB/s). The hosts are shared, so the tables give CPU steal. Settings are the defaults unless stated.
 A cell lists each run in order. No run violated an invariant. An *exchange* is one message in plus one out.
 
-These figures are from builds of release `1b487a5`. [Steady state](steady-state.md) and [storage](storage.md#a-busy-relay) have later builds on other workloads.
+These figures are from builds of release `1b487a5`. [Steady state](../docs/performance/steady-state.md) and [storage](../docs/performance/storage.md#a-busy-relay) have later builds on other workloads.
 
 ## Capacity of 4 cores
 
@@ -36,7 +36,7 @@ target/release/vireo-bench run testing/workloads/large_relay_short.toml --rate-m
 | 22,500 (multiplier 1) | pass | 11 | 27 | 4.7 | 211 | 0.3 |
 | 45,000 | fail, fail, fail | 33, 39, 50 | 129, 166, 527 | 7.2, 7.1, 6.9 | 160, 158, 153 | 0.6, 0.7, 3.2 |
 
-The workload's limit is a p99 of 100 ms. At 45,000, the relay peaks at 1.5 GiB. A later build [misses it by far](storage.md#a-busy-relay) in a longer run.
+The workload's limit is a p99 of 100 ms. At 45,000, the relay peaks at 1.5 GiB. A later build [misses it by far](../docs/performance/storage.md#a-busy-relay) in a longer run.
 
 ## 400 relays
 
@@ -53,4 +53,4 @@ target/release/vireo-bench run federation.toml
 | `--disable-mirrors` | pass | 5.5 | 17 | 961 | 1.6 |
 
 The cause of the failed run is unknown. With defaults, the largest relay peaks at 593 to 643 MiB and the median node at 46. The shared disk
-[limits the rate of small commits](storage.md#the-disks-limit-for-small-commits), so more load lengthens each commit.
+[limits the rate of small commits](../docs/performance/storage.md#the-disks-limit-for-small-commits), so more load lengthens each commit.
