@@ -14,6 +14,7 @@ pub(crate) use super::state::GroupState;
 use super::state::Merge;
 use crate::copies::list_other_devices;
 use crate::payload::group::{GroupLabel, RecordId, RecordSummary};
+use crate::profile::device_lists::load_device_list;
 use crate::profile::groups::{GroupStatus, GroupSummary, Member};
 use crate::profile::outbox::{GroupJob, Job, queue_job};
 use crate::profile::sql::Statements;
@@ -483,7 +484,11 @@ impl Groups<'_> {
         own: RecordSummary,
         peer: RecordSummary,
     ) -> Result<bool> {
-        let digests = [own.digest, peer.digest].concat();
+        // A new device cannot decrypt the earlier notices, and a recovery may lose them. Both change a list.
+        let load_list = |account| load_device_list(self.database, account);
+        let versions = [load_list(self.own.account)?, load_list(account)?]
+            .map(|list| list.map(|list| list.version));
+        let digests = encode(&(own.digest, peer.digest, versions));
         let sql = "SELECT 1 FROM group_exchanges WHERE group_id = ? AND account = ? AND digests = ? AND started_at > ?";
         let recent = (group.0, account.0, &digests, (self.now - EXCHANGE_INTERVAL).0);
         let byte_count = own.record_count as usize * size_of::<RecordId>();

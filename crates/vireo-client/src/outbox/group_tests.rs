@@ -81,6 +81,20 @@ fn removed_member_cannot_decrypt_the_envelopes_of_others() {
 }
 
 #[test]
+fn removal_is_proved_again_after_a_change_of_devices() {
+    let mut network = Network::new(&[MALLORY]);
+    network.apply_operation(ALICE, Operation::Remove([network.get_account(MALLORY)].into()));
+    let messages = network.seal_text(MALLORY, "crosses the removal");
+    network.deliver_messages(messages);
+    // A new device cannot decrypt these notices, and a recovery loses them.
+    network.seal_rows(ALICE);
+    let device = &network.devices[MALLORY];
+    device.set_devices(2, vec![device.identity.to_device()]);
+    network.send_text(MALLORY, "has the same digest");
+    assert_eq!(network.count_members(MALLORY), 1);
+}
+
+#[test]
 fn revoked_device_cannot_decrypt_the_envelopes_of_others() {
     let mut network = Network::new(&[BOB, CAROL, MALLORY]);
     network.send_text(BOB, "brings the chain");
