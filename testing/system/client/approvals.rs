@@ -118,19 +118,28 @@ async fn approval_after_a_recovery_reports_whether_the_device_has_the_account_ke
 #[tokio::test]
 async fn approval_fails_if_another_profile_has_approved_without_the_key_after_a_recovery() {
     tokio::join!(
-        assert_foreign_approval_is_reported(false),
-        assert_foreign_approval_is_reported(true)
+        assert_foreign_approval_is_reported(Repetition::None),
+        assert_foreign_approval_is_reported(Repetition::Complete),
+        assert_foreign_approval_is_reported(Repetition::KilledBeforeSealing)
     );
 }
 
-async fn assert_foreign_approval_is_reported(is_repeated_without_key: bool) {
+/// A repetition of the first approval without the account key.
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum Repetition {
+    None,
+    Complete,
+    KilledBeforeSealing,
+}
+
+async fn assert_foreign_approval_is_reported(repetition: Repetition) {
     let federation = TestFederation::start(2).await;
     let phone = federation.create_client("phone", 0).await;
     let tablet = link_device(&federation, &phone, "tablet", true).await;
     let code = request_link(&federation, &phone, "laptop").await.code().clone();
     apply_timeout(phone.approve_link(&code, true)).await.unwrap();
     // A profile that learns of the recovery only after the second code keeps its record of the first approval.
-    let phone = (!is_repeated_without_key).then_some(phone);
+    let phone = (repetition == Repetition::None).then_some(phone);
     apply_timeout(tablet.recover_at(&federation.get_relay(1).url, None, &drop)).await.unwrap();
     let request = request_link(&federation, &tablet, "laptop").await;
     let code = request.code().clone();
@@ -141,10 +150,22 @@ async fn assert_foreign_approval_is_reported(is_repeated_without_key: bool) {
         Some(phone) => phone,
         None => federation.open_client("phone").await,
     };
-    if is_repeated_without_key {
+    if repetition == Repetition::KilledBeforeSealing {
+        let sql = "CREATE TRIGGER fail BEFORE INSERT ON outbox WHEN new.job IS NULL
+                   BEGIN SELECT raise(ABORT, 'killed'); END";
+        federation.edit_profile("phone", sql);
+        let error = apply_timeout(phone.approve_link(&code, false)).await.unwrap_err();
+        assert!(error.to_string().contains("killed"), "{error}");
+        federation.edit_profile("phone", "DROP TRIGGER fail");
+        // Its first pass of maintenance seals the stored approval.
+        federation.open_client("phone").await.close().await.unwrap();
+    } else if repetition == Repetition::Complete {
         drop(apply_timeout(phone.approve_link(&code, false)).await);
     }
     let result = apply_timeout(phone.approve_link(&code, true)).await;
     let has_key = federation.load_keys("laptop").1.is_some();
-    assert!(has_key || result.is_err(), "the approval succeeds without the account key");
+    assert!(
+        has_key || result.is_err(),
+        "{repetition:?}: the approval succeeds without the account key"
+    );
 }

@@ -38,6 +38,14 @@ pub(crate) struct ApprovalRecord {
     last_request: Option<(u64, Timestamp)>,
 }
 
+impl ApprovalRecord {
+    /// A `code` from after a recovery shows that the device has opened none of the discarded approvals.
+    fn may_be_opened(&self, code: &LinkCode) -> bool {
+        self.last_row_id.is_some()
+            || self.last_request.is_none_or(|(_, expires_at)| expires_at >= code.expires_at)
+    }
+}
+
 #[derive(Default, Serialize, Deserialize)]
 pub(crate) struct ApprovalRecords(BTreeMap<DeviceId, ApprovalRecord>);
 
@@ -69,11 +77,15 @@ impl ApprovalRecords {
         })
     }
 
-    /// Records that `device` may have opened the approval of another profile.
-    pub fn mark_foreign_approval(database: &Connection, device: DeviceId) -> Result<()> {
+    /// Records that the device of `code` may have opened the approval of another profile. Returns whether it
+    /// may instead have opened one of this profile with the account key.
+    pub fn mark_foreign_approval(database: &Connection, code: &LinkCode) -> Result<bool> {
         let mut records = Self::load(database)?.unwrap_or_default();
-        records.0.insert(device, ApprovalRecord::default());
-        records.store(database)
+        let earlier = records.0.insert(code.device.id, ApprovalRecord::default());
+        let earlier = earlier.filter(|earlier| earlier.may_be_opened(code));
+        records
+            .store(database)
+            .map(|()| earlier.is_some_and(|earlier| earlier.has_account_key == Some(true)))
     }
 }
 
@@ -114,11 +126,7 @@ impl PendingApprovals {
         let Some((code, mut state)) = Self::remove_approval(database, device)? else {
             return Ok(earlier.unwrap_or_default());
         };
-        // A code from after a recovery shows that the device has opened none of the discarded approvals.
-        let earlier = earlier.filter(|earlier| {
-            earlier.last_row_id.is_some()
-                || earlier.last_request.is_none_or(|(_, expires_at)| expires_at >= code.expires_at)
-        });
+        let earlier = earlier.filter(|earlier| earlier.may_be_opened(&code));
         if let Some(has_account_key) = earlier.and_then(|earlier| earlier.has_account_key) {
             let account_seed = Identity::load(database)?.and_then(|identity| identity.account_seed);
             state.0.account_seed = account_seed.filter(|_| has_account_key);

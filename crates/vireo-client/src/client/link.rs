@@ -132,18 +132,18 @@ impl Client {
         self.wait_until_sealed(context.account).await?;
         let device = code.device.id;
         let is_foreign = self.may_have_foreign_approval(&info, device).await?;
-        let mark_foreign =
-            move |database: &_| ApprovalRecords::mark_foreign_approval(database, device);
-        if is_foreign && share_account_key {
-            context.profile.write(mark_foreign).await?;
-        }
-        let (pending, is_listed) = (code.clone(), info.devices.record.is_active(code.device.id));
-        let account_seed = share_account_key.then(|| account_key.to_seed());
+        let (pending, is_listed) = (code.clone(), info.devices.record.is_active(device));
+        let account_seed = account_key.to_seed();
+        // Another process may seal the approval, so the mark is stored with it.
         let store = move |database: &_| {
+            let has_shared = is_foreign
+                && ApprovalRecords::mark_foreign_approval(database, &pending)?
+                && !share_account_key;
+            let account_seed = (share_account_key || has_shared).then_some(account_seed);
             let state = load_link_state(database, account_seed, now)?;
-            PendingApprovals::add_approval(database, pending, state, is_listed)
+            PendingApprovals::add_approval(database, pending, state, is_listed).map(|()| has_shared)
         };
-        context.profile.write(store).await?;
+        let has_shared = context.profile.write(store).await?;
         let devices =
             add_device(&context.federation, &context.session, account_key, code.device).await?;
         let sender = loop {
@@ -154,11 +154,8 @@ impl Client {
         };
         let seal = context.profile.write(move |database| {
             store_device_list(database, &devices)?;
-            let record = PendingApprovals::seal_approval(database, &sender, device)?;
-            // This call's answer follows from its own record, and the next one's must not.
-            if is_foreign {
-                mark_foreign(database)?;
-            }
+            let mut record = PendingApprovals::seal_approval(database, &sender, device)?;
+            record.has_account_key = has_shared.then_some(true).or(record.has_account_key);
             Ok(record)
         });
         seal.await
