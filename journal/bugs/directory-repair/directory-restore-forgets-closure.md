@@ -1,13 +1,15 @@
-# A directory restore forgets the closure of an account (open)
+# A directory restore forgot the closure of an account
 
 **Found by** a tester (a model) of a [related fix](directory-restore-undoes-revocation.md), by reading.
 
-**Symptom.** An account is closed after the directory's backup. After the repair and the loss of its home, a recovery from an earlier export reopens it.
+**Symptom.** An account was closed after the directory's backup. After the repair and the loss of its home, a recovery from an earlier export reopened it.
 
-**Cause.** The home stores no signed closure, so it cannot report one. Only a device with the account key repeats it, at its next login.
+**Cause.** The home stored no signed closure, so it could not report one.
 
-**Not built.** Storing the signed closure at the home, which changes a request and the store's format.
+**Fix.** The library closes an account with `StoreClosure`, whose signature the home keeps in the account's header and reports with the device lists.
 
-**Test.** `closure_outlasts_a_restore_of_the_directory_and_its_home`, expected to fail.
+**Cost.** One more read for each account in a report.
 
-Status: not reached
+**Remains.** A home of ae6e30d has no signature, like one that got an [unsigned closure](../library-settings/unsigned-closure-is-reopened.md). The next login with the account key after its upgrade stores it.
+
+**Test.** `closure_outlasts_a_restore_of_the_directory_and_its_home`.

@@ -187,7 +187,6 @@ async fn relay_is_restored_during_the_replacement_of_a_rolled_back_register() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "the recovery has reopened the account")]
 async fn closure_outlasts_a_restore_of_the_directory_and_its_home() {
     let federation = start_without_mirrors().await;
     let (node, lost) = (get_directory_node(&federation), federation.get_relay(0));

@@ -9,7 +9,7 @@ use strum::FromRepr;
 
 use crate::{
     Digest, ExpiryReason, Extensions, MessageKey, MessageStatus, Prekey, RelayId, RouteRank, Row,
-    Signed, Timestamp, encode,
+    Signature, Signed, Timestamp, encode,
 };
 
 /// The first byte of [`Row::key`]. Each variant names the rest of the key, if any, and the value.
@@ -104,6 +104,14 @@ impl Header {
         })
     }
 
+    /// Returns the account key's signature of its [`crate::AccountClosure`].
+    pub fn get_closure_signature(&self) -> Option<Signature> {
+        self.extensions.iter().find_map(|extension| match *extension {
+            HeaderExtension::ClosureSignature(signature) => Some(signature),
+            _ => None,
+        })
+    }
+
     /// Returns when the account's content was last erased, unless its user has moved it since.
     pub fn get_erasure_time(&self) -> Option<Timestamp> {
         self.extensions.iter().find_map(|extension| match *extension {
@@ -154,6 +162,8 @@ pub enum HeaderExtension {
     ErasedAt(Timestamp),
     /// See [`Header::get_attachment_usage`].
     Attachments(AttachmentUsage),
+    /// See [`Header::get_closure_signature`].
+    ClosureSignature(Signature),
 }
 
 /// The total of an account's attachments.

@@ -5,9 +5,9 @@ use utoipa::ToSchema;
 
 use crate::attachment::{AttachmentRequest, StoredAttachment};
 use crate::{
-    AccountId, ApiError, Blob, CommittedRoute, DeviceList, Envelope, Extensions, InitialSettings,
-    KeyBundle, MessageKey, MessageStatus, Prekey, RelayId, Route, SettingsPage, SettingsQuery,
-    SignatureChecks, Signed, StandbyPolicy, SubmitMany, Tag, TimelinePage, Verify,
+    AccountClosure, AccountId, ApiError, Blob, CommittedRoute, DeviceList, Envelope, Extensions,
+    InitialSettings, KeyBundle, MessageKey, MessageStatus, Prekey, RelayId, Route, SettingsPage,
+    SettingsQuery, SignatureChecks, Signed, StandbyPolicy, SubmitMany, Tag, TimelinePage, Verify,
 };
 
 /// A request of a logged-in device to its account's home.
@@ -72,6 +72,9 @@ pub enum AccountRequest {
         /// The number of keys.
         key_count: u8,
     },
+    /// Like `CloseAccount`, from any device. The home keeps the signature for a repair of the directory. Needs
+    /// protocol version 4. Answered with `Done`.
+    StoreClosure(Signed<AccountClosure>),
 }
 
 impl Verify for AccountRequest {
@@ -82,6 +85,7 @@ impl Verify for AccountRequest {
             }
             Self::SubmitMany(submit) => submit.add_checks(checks),
             Self::SetDevices(devices) => devices.add_checks(checks),
+            Self::StoreClosure(closure) => closure.add_checks(checks),
             Self::SetStandbyRoutes(routes) => routes.add_checks(checks),
             Self::SetStandbyPolicy(policy) => {
                 policy.add_checks(checks);

@@ -73,7 +73,7 @@ pub struct SettingsPage {
 }
 
 /// States that an account is closed. The directory keeps it for recoveries.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct AccountClosure {
     /// The account, which signs the record.
     pub account: AccountId,

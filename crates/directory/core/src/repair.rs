@@ -48,6 +48,7 @@ pub fn check_request(source: &mut impl RowSource, request: &Request) -> Result<(
             | Request::ReadReceipts(_)
             | Request::ListAbsentRelays(_)
             | Request::RecordDeviceList(_)
+            | Request::RecordClosure(_)
             | Request::ReadTakeover(_)
             | Request::ReadExport(_)
             | Request::ReportExport(_)

@@ -15,11 +15,13 @@ use futures_util::{StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
 use tokio::sync::Notify;
 use tokio::time::{sleep, timeout};
-use vireo_core::{AdminQuery, SLOT_COUNT, read_reduced_device_lists, read_stored_routes};
+use vireo_core::{
+    AdminQuery, RecoveryRecord, SLOT_COUNT, read_recovery_records, read_stored_routes,
+};
 use vireo_directory_client::{DirectoryClient, DirectoryError, Witness};
 use vireo_protocol::directory::*;
 use vireo_protocol::{
-    Blob, CommittedRoute, DeviceList, ErrorCode, FederationId, RelayId, Signed, Verify, encode,
+    Blob, CommittedRoute, ErrorCode, FederationId, RelayId, Signed, Verify, encode,
 };
 use vireo_storage::{Database, Reader, StoreError, read_checked_file, write_checked_file};
 
@@ -226,7 +228,7 @@ impl Relay {
             RepairStage::Snapshots => self.report_snapshots().await?,
             RepairStage::Routes => {
                 self.report_own_routes().await?;
-                report_device_lists(self.replica.database(), &self.directory).await?;
+                report_recovery_records(self.replica.database(), &self.directory).await?;
                 report_addresses(self.replica.database(), &self.directory).await?;
                 self.report_exported_routes(report.generation).await?
             }
@@ -282,31 +284,41 @@ impl Relay {
     }
 }
 
-/// Call it after the report of the routes in `database`, without which the directory stores no list.
-pub(crate) async fn report_device_lists(
+/// Call it after the report of the routes in `database`, without which the directory stores no record.
+pub(crate) async fn report_recovery_records(
     database: &Database,
     directory: &DirectoryClient,
 ) -> anyhow::Result<()> {
-    let send_page = |lists| {
-        stream::iter(lists).map(Ok).try_for_each_concurrent(MAX_CONCURRENT_LIST_COUNT, |list| {
-            send_device_list(list, directory)
-        })
+    let send_page = |records| {
+        stream::iter(records)
+            .map(Ok)
+            .try_for_each_concurrent(MAX_CONCURRENT_RECORD_COUNT, |record| {
+                send_recovery_record(record, directory)
+            })
     };
-    report_stored_pages(database, read_reduced_device_lists, send_page).await
+    report_stored_pages(database, read_recovery_records, send_page).await
 }
 
 /// A former home may just have recorded an older list. The attempts are bounded, because an account
 /// could otherwise stall the repair by recording a list each second.
-async fn send_device_list(
-    list: Signed<DeviceList>,
+async fn send_recovery_record(
+    record: RecoveryRecord,
     directory: &DirectoryClient,
 ) -> Result<(), DirectoryError> {
     for _ in 0..MAX_LIST_ATTEMPT_COUNT {
-        match directory.execute_request(RecordDeviceList(list.clone())).await {
+        let result = match &record {
+            RecoveryRecord::Devices(list) => {
+                directory.execute_request(RecordDeviceList(list.clone())).await.map(drop)
+            }
+            RecoveryRecord::Closure(closure) => {
+                directory.execute_request(RecordClosure(*closure)).await
+            }
+        };
+        match result {
             Err(DirectoryError::Refused(error)) if error.code == ErrorCode::RateLimited => {
                 sleep(LIST_RETRY_DELAY).await
             }
-            Ok(_) | Err(DirectoryError::Refused(_)) => break,
+            Ok(()) | Err(DirectoryError::Refused(_)) => break,
             Err(error) => return Err(error),
         }
     }
@@ -375,7 +387,7 @@ pub(crate) async fn send_routes(
 
 /// The first stage ends within this time unless a relay is missing.
 const EARLY_REPORT_DELAY: Duration = Duration::from_secs(4);
-const MAX_CONCURRENT_LIST_COUNT: usize = 64;
+const MAX_CONCURRENT_RECORD_COUNT: usize = 64;
 const MAX_LIST_ATTEMPT_COUNT: usize = 4;
 /// The directory stores one list of an account in this time.
 const LIST_RETRY_DELAY: Duration = Duration::from_secs(1);

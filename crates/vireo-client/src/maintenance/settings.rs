@@ -135,11 +135,13 @@ impl Context {
         Ok(())
     }
 
-    /// Makes one attempt, in case the directory has lost the closure. Each login repeats it.
+    /// Makes one attempt, in case the directory or the home lacks the signed closure. Each login repeats it.
     async fn record_closure(&self) {
-        if let Some(account_key) = &self.account_key
-            && let Err(error) = self.federation.record_closure(account_key).await
-        {
+        let Some(account_key) = &self.account_key else { return };
+        let request = AccountRequest::StoreClosure(self.federation.sign_closure(account_key).0);
+        // A home of protocol version 3 refuses it.
+        drop(self.session.update_account(request).await);
+        if let Err(error) = self.federation.record_closure(account_key).await {
             tracing::warn!(%error, "the directory has not recorded the closure yet");
         }
     }
@@ -171,29 +173,33 @@ impl Context {
         store.await.map(|()| time)
     }
 
+    /// Sends `request`, which a home of protocol version 3 gets in the form that it knows.
     async fn send_change(&self, request: AccountRequest) -> Result<()> {
-        if request != AccountRequest::CloseAccount {
-            return match (self.session.update_account(request.clone()).await, request) {
-                // A home of protocol version 3 lacks that request.
-                (Err(error), AccountRequest::RepeatBlocked { sender, blocked })
-                    if error.is_refusal(ErrorCode::InvalidRequest) =>
-                {
-                    self.session
-                        .update_account(AccountRequest::SetBlocked { sender, blocked })
-                        .await
-                }
-                (result, _) => result,
-            };
+        let current_form = match request {
+            AccountRequest::CloseAccount => AccountRequest::StoreClosure(
+                self.federation.sign_closure(self.get_account_key()?).0,
+            ),
+            _ => request.clone(),
+        };
+        let result = self.session.update_account(current_form).await;
+        match request {
+            _ if !result
+                .as_ref()
+                .is_err_and(|error| error.is_refusal(ErrorCode::InvalidRequest)) =>
+            {
+                result
+            }
+            AccountRequest::RepeatBlocked { sender, blocked } => {
+                self.session.update_account(AccountRequest::SetBlocked { sender, blocked }).await
+            }
+            AccountRequest::CloseAccount => {
+                let (key, home) = (self.get_account_key()?, self.session.state().borrow().home);
+                start_account_key_session(&self.federation, key, home, RouteRank::default())
+                    .update_account(request)
+                    .await
+            }
+            _ => result,
         }
-        let home = self.session.state().borrow().home;
-        start_account_key_session(
-            &self.federation,
-            self.get_account_key()?,
-            home,
-            RouteRank::default(),
-        )
-        .update_account(request)
-        .await
     }
 }
 

@@ -113,6 +113,7 @@ pub(crate) fn handle_request(
             }
             AccountRequest::GetSettings(query) => account.read_settings(query),
             AccountRequest::CloseAccount => account.close_account(),
+            AccountRequest::StoreClosure(ref closure) => account.store_closure(closure),
             AccountRequest::Attachment(ref request) => {
                 account.handle_attachment_request(request, transfers.is_exporting(account.storage))
             }

@@ -2,12 +2,14 @@
 
 use std::time::Duration;
 
+use vireo_protocol::account_rows::HeaderExtension;
 use vireo_protocol::limits::{
     MAX_ACTIVE_DEVICES, MAX_BLOCKED_SENDERS, MAX_PAGE_BLOCKED_SENDERS, MAX_PUSH_ENDPOINT_BYTES,
 };
 use vireo_protocol::{
-    AccountId, AccountResponse, AccountSettings, ApiError, BlockChange, DeviceId, DeviceList,
-    ErrorCode, InitialSettings, Placement, PushSubscription, SettingsPage, SettingsQuery,
+    AccountClosure, AccountId, AccountResponse, AccountSettings, ApiError, BlockChange, DeviceId,
+    DeviceList, ErrorCode, InitialSettings, Placement, PushSubscription, SettingsPage,
+    SettingsQuery, Signed,
 };
 use vireo_state::{ReadError, ScanLimit};
 
@@ -176,6 +178,17 @@ impl AccountTransaction<'_> {
         self.start_sweep();
         self.record_closure_time();
         Ok(AccountResponse::Done)
+    }
+
+    pub(super) fn store_closure(&mut self, closure: &Signed<AccountClosure>) -> RequestResult {
+        if closure.account != self.id() {
+            let detail = format!("the closure is of {}; expected {}", closure.account, self.id());
+            return Err(ApiError::new(ErrorCode::InvalidRequest, detail).into());
+        }
+        if self.header.get_closure_signature().is_none() {
+            self.header.extensions.0.push(HeaderExtension::ClosureSignature(closure.signature));
+        }
+        self.close_account()
     }
 }
 

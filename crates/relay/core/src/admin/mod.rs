@@ -15,7 +15,7 @@ use vireo_protocol::{
 
 pub(crate) use self::answer::QueryHandler;
 pub use self::stored_archives::{UnreadTimelines, find_unread_timelines};
-pub use self::stored_routes::{read_reduced_device_lists, read_stored_routes};
+pub use self::stored_routes::{RecoveryRecord, read_recovery_records, read_stored_routes};
 use crate::Config;
 
 /// The maximum number of rows that one query reads.

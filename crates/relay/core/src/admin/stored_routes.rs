@@ -1,7 +1,7 @@
 //! Reads what a directory repair needs directly from a store, whose partitions may be unable to commit.
 
 use vireo_protocol::directory::RecordDeviceList;
-use vireo_protocol::{Blob, CommittedRoute, DeviceList, Signed};
+use vireo_protocol::{AccountClosure, Blob, CommittedRoute, DeviceList, Signed};
 use vireo_state::{RowSource, ScanLimit, decode_row};
 
 use super::MAX_ADMIN_ROWS;
@@ -17,22 +17,36 @@ pub fn read_stored_routes(
     (entries.iter().filter_map(AccountEntry::get_newest_route).collect(), cursor)
 }
 
-/// Like [`read_stored_routes`], for the readable device lists of the hosted accounts from which a
-/// revocation or a recovery may have removed a device.
-pub fn read_reduced_device_lists(
+/// What an account has signed so that a recovery does not undo it.
+pub enum RecoveryRecord {
+    /// A list from which a revocation or a recovery may have removed a device.
+    Devices(Signed<DeviceList>),
+    /// The account's closure.
+    Closure(Signed<AccountClosure>),
+}
+
+/// Like [`read_stored_routes`], for the readable records of the hosted accounts.
+pub fn read_recovery_records(
     source: &mut impl RowSource,
     slot: u8,
     cursor: &[u8],
-) -> (Vec<Signed<DeviceList>>, Option<Blob>) {
-    let (entries, cursor) = read_entries(source, slot, cursor);
-    let lists = entries.into_iter().filter_map(|entry| {
-        let hosting = entry.hosting?;
-        let list = hosting.storage.devices_key().read(source).ok()??;
-        let has_revocation = list.devices.iter().any(|device| device.revoked);
-        let is_recordable = list.devices.len() <= RecordDeviceList::MAX_DEVICE_COUNT;
-        (is_recordable && (has_revocation || hosting.route.incarnation > 1)).then_some(list)
-    });
-    (lists.collect(), cursor)
+) -> (Vec<RecoveryRecord>, Option<Blob>) {
+    let ((entries, cursor), mut records) = (read_entries(source, slot, cursor), Vec::new());
+    for hosting in entries.into_iter().filter_map(|entry| entry.hosting) {
+        if let Ok(Some(list)) = hosting.storage.devices_key().read(source)
+            && list.devices.len() <= RecordDeviceList::MAX_DEVICE_COUNT
+            && (hosting.route.incarnation > 1 || list.devices.iter().any(|device| device.revoked))
+        {
+            records.push(RecoveryRecord::Devices(list));
+        }
+        if let Ok(Some(header)) = hosting.storage.header_key().read(source)
+            && let Some(signature) = header.get_closure_signature()
+        {
+            let record = AccountClosure { account: hosting.route.account };
+            records.push(RecoveryRecord::Closure(Signed { record, signature }));
+        }
+    }
+    (records, cursor)
 }
 
 /// Omits unreadable entries, as the partitions do.

@@ -24,7 +24,7 @@ use super::departures::commit_departures;
 use super::partition::ExportPartitions;
 use super::{BLOCKLIST, SUCCESSORS};
 use crate::Leader;
-use crate::directory_repair::{report_device_lists, report_routes};
+use crate::directory_repair::{report_recovery_records, report_routes};
 use crate::drain::{DrainHost, DrainProgress, DrainState, drain_all_accounts};
 
 /// The exports of one term.
@@ -163,7 +163,7 @@ impl Leader {
             directory.get_receipt().map(|receipt| receipt.get_generation())
         {
             report_routes(host, directory).await?;
-            report_device_lists(database, directory).await?;
+            report_recovery_records(database, directory).await?;
             crate::addresses::report_addresses(database, directory).await?;
             // A directory of release ae6e30d does not know the request. After any other failure
             // during a repair, the next step fails too.
