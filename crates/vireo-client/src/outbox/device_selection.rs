@@ -108,7 +108,8 @@ impl Batch<'_> {
                 self.keys.refreshed_at.insert(account, Instant::now());
             }
             Some(FetchedKeys { is_absent: false, .. }) => {
-                record_refresh_failure(database, account, now)?
+                record_refresh_failure(database, account, now)?;
+                self.keys.refreshed_at.remove(&account);
             }
             _ => {}
         }
