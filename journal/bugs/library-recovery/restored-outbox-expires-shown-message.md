@@ -11,10 +11,18 @@ queued messages with an idempotency key. Other devices ask for the last key of e
 
 **Cost.** With several devices, an inherited message waits for one more round trip, or two if it needs a prekey.
 
-**Remains.** A later repetition of a forgotten idempotency key looks like a new message. The home never sees that key and the recipient refuses
-every envelope, so all keyed failures are `unknown` after a detected restore. The bug remains for a restore that the home cannot reveal: one to before
-a recovery, or with several devices one that is older than the delivery window, if the device has read nothing since.
+**Second fix.** A later repetition of a forgotten idempotency key looks like a new message. The home never sees that key and the recipient refuses
+every envelope. So a keyed failure is definite only while the profile can show that it has all of its keys:
 
-**Test.** `client::outcomes::failure_of_an_inherited_message_is_unknown_only_after_a_restore`. `repetition_of_a_forgotten_idempotency_key_is_not_expired` passes, and its variant `_after_a_recovery` is expected to fail.
+| The evidence of a restore | Rule |
+|---|---|
+| Is deleted by a recovery | The profile trusts its keys only in the incarnation of its creation |
+| Is a copy older than the delivery window, or an imported device's report of the highest key | The first login of a process searches the unread timeline for it. After 256 KiB or at a gap it assumes a restore |
 
-Status: tried and not fixed
+Searching without that bound would delay the first message of a device that was off for a month by its whole backlog.
+
+**Cost.** After a recovery, the account's earlier devices report every keyed failure as `unknown`, and encrypt a keyed message to a group for each member.
+A device beside others that has sent nothing for a window takes one more round trip before its first message.
+
+**Tests.** In `client::outcomes`: `failure_of_an_inherited_message_is_unknown_only_after_a_restore`, `repetition_of_a_forgotten_idempotency_key_is_not_expired`, its variant `_after_a_recovery`,
+and `forgotten_idempotency_key_is_detected_in_the_unread_timeline`.

@@ -2,6 +2,8 @@
 
 use std::time::Duration;
 
+use futures_util::FutureExt;
+use futures_util::future::join_all;
 use vireo_client::{Client, Draft, EntryKind, ExpiryReason, MessageStatus};
 use vireo_faults::Fault;
 
@@ -84,7 +86,6 @@ async fn repetition_of_a_forgotten_idempotency_key_is_not_expired() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "the recipient has shown the message")]
 async fn repetition_of_a_forgotten_idempotency_key_is_not_expired_after_a_recovery() {
     let federation = TestFederation::start(2).await;
     let (alice, bob) = start_conversation(&federation).await;
@@ -97,7 +98,57 @@ async fn repetition_of_a_forgotten_idempotency_key_is_not_expired_after_a_recove
 
     let bob = federation.open_client("backup").await;
     apply_timeout(bob.recover_at(&federation.get_relay(0).url, None, &drop)).await.unwrap();
-    assert_ne!(send_draft(&bob, draft).await, BLOCKED, "the recipient has shown the message");
+    assert_eq!(send_draft(&bob, draft).await, MessageStatus::Unknown);
+    assert_eq!(send_text(&bob, alice.account(), "no key").await, BLOCKED);
+
+    let laptop = link_device(&federation, &bob, "laptop", false).await;
+    let draft = Draft::new(alice.account(), "text").with_key("key of a later device");
+    assert_eq!(send_draft(&laptop, draft).await, BLOCKED);
+}
+
+/// The copies are older than the delivery window, or the device has made none because it was the only one.
+#[tokio::test]
+async fn forgotten_idempotency_key_is_detected_in_the_unread_timeline() {
+    let window = Duration::from_secs(8);
+    let federation = TestFederation::start_with(2, |spec| {
+        spec.cluster.delivery_window = window;
+        spec.cluster.disable_mirrors();
+    })
+    .await;
+    let bob = federation.create_client("bob", 1).await;
+    let cases = [(false, true), (false, false), (true, true), (true, false)];
+    join_all(cases.map(async |(is_imported, is_restored)| {
+        let [name, backup, laptop] =
+            ["phone", "backup", "laptop"].map(|name| format!("{name} {is_imported} {is_restored}"));
+        let phone = federation.create_client(&name, 0).await;
+        let export = match is_imported {
+            true => Some(phone.export_key("secret").await.unwrap()),
+            false => link_device(&federation, &phone, &laptop, false).map(|_| None).await,
+        };
+        apply_timeout(phone.synchronize()).await.unwrap();
+        phone.close().await.unwrap();
+        federation.back_up_profile(&name, &backup);
+        let (phone, draft) =
+            (federation.open_client(&name).await, Draft::new(bob.account(), "text"));
+        let status = send_draft(&phone, draft.clone().with_key("key")).await;
+        assert_eq!(status, MessageStatus::Delivered);
+        bob.set_blocked(phone.account(), true).await.unwrap();
+        phone.close().await.unwrap();
+        if let Some(export) = export {
+            let import =
+                Client::import_key(federation.get_profile_path(&laptop), &export, "secret");
+            flush_own_notices(&apply_timeout(import).await.unwrap()).await;
+        }
+        tokio::time::sleep(window).await;
+
+        let (name, key, expected) = match is_restored {
+            true => (backup, "key", MessageStatus::Unknown),
+            false => (name, "new key", BLOCKED),
+        };
+        let status = send_draft(&federation.open_client(&name).await, draft.with_key(key)).await;
+        assert_eq!(status, expected, "{name}");
+    }))
+    .await;
 }
 
 #[tokio::test]

@@ -35,12 +35,12 @@ use crate::context::{Context, Review};
 use crate::crypto::prekeys::create_identity;
 use crate::crypto::ratchets::Run;
 use crate::device_changes::{initialize_reports, report_own_change};
-use crate::device_list::list_active_ids;
+use crate::device_list::{compute_incarnation, list_active_ids};
 use crate::inbox::Inbox;
 use crate::key_fetch::MAX_CONCURRENT_QUERIES;
 use crate::maintenance::forwarders::load_forwarders;
 use crate::maintenance::tag_keys::load_tag_keys;
-use crate::outbox::{EnqueueRequest, run_outbox};
+use crate::outbox::{EnqueueRequest, ProfileStart, run_outbox};
 use crate::platform::task::JoinSet;
 use crate::platform::time::StdInstant;
 use crate::priority_semaphore::PrioritySemaphore;
@@ -48,7 +48,7 @@ use crate::profile::Profile;
 use crate::profile::deliveries::has_queued_group_messages;
 use crate::profile::device_lists::store_device_list;
 use crate::profile::former_homes::store_initial_home;
-use crate::profile::properties::{Identity, Location, Property};
+use crate::profile::properties::{CompleteKeys, Identity, Location, Property};
 use crate::session::{DeviceConfig, DeviceSession, SessionOptions};
 use crate::settings_record::previous_release::import_block_history;
 use crate::{ClientOptions, Error, Result};
@@ -175,9 +175,10 @@ impl Client {
             store_initial_home(database, account, location.home)?;
             initialize_reports(database, account)?;
             import_block_history(database)?;
-            Ok((load_tag_keys(database, device)?, has_queued_group_messages(database)?))
+            let start = ProfileStart::load(database, account)?;
+            Ok((load_tag_keys(database, device)?, has_queued_group_messages(database)?, start))
         });
-        let (tag_keys, has_group_messages) = initialize.await?;
+        let (tag_keys, has_group_messages, start) = initialize.await?;
         let (resolution_sender, resolutions) = mpsc::channel(MAX_QUEUED_RESOLUTIONS);
         let config = DeviceConfig {
             receipt: location.receipt,
@@ -211,7 +212,7 @@ impl Client {
         });
         let (outbox, requests) = mpsc::unbounded_channel();
         let mut tasks = JoinSet::new();
-        tasks.spawn(run_outbox(context.clone(), requests));
+        tasks.spawn(run_outbox(context.clone(), start, requests));
         tasks.spawn(context.clone().record_resolutions(resolutions));
         tasks.spawn(context.clone().run_outcome_polls());
         tasks.spawn(context.clone().run_sent_reviews());
@@ -313,6 +314,7 @@ impl IncompleteProfile {
         let store = self.profile.write(move |database| {
             identity.store(database)?;
             store_device_list(database, &devices)?;
+            CompleteKeys(Some(compute_incarnation(devices.version))).store(database)?;
             creation.iter().try_for_each(|creation| creation.store(database))?;
             location.store(database)
         });

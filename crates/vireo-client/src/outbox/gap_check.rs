@@ -1,7 +1,7 @@
 //! Reports that an account's only device has forgotten envelopes, because its profile was restored.
 //!
 //! Every saved key of the account is its own, so the home's highest key exceeds the profile's only after a
-//! restore. With other devices, the flow of its copies reveals a restore, and its timeline the gap.
+//! restore. With other devices, its copies reveal a restore, and its timeline the gap.
 
 use std::sync::Arc;
 
@@ -10,8 +10,8 @@ use rusqlite::Connection;
 use serde::{Deserialize, Serialize};
 use vireo_protocol::MessageKey;
 
+use super::copy_check::{ProfileStart, check_copies};
 use super::key_state::KeyState;
-use super::restore_check::check_copy_flow;
 use crate::context::Context;
 use crate::payload::notice::Notice;
 use crate::peer::Recipient;
@@ -31,12 +31,13 @@ impl Property for ReportedKey {
 pub(super) async fn check_for_gap(
     context: &Context,
     keys: &Arc<Mutex<KeyState>>,
+    start: ProfileStart,
     is_only_device: bool,
 ) {
     let own = context.to_recipient();
     let attempt = || async {
         if !is_only_device {
-            return check_copy_flow(context).await;
+            return check_copies(context, start).await;
         }
         let key = context.check_highest_key().await?;
         if context.profile.read(move |database| is_unknown_key(database, key)).await? {

@@ -480,10 +480,10 @@ pub(super) fn derive_message_status(
 
 /// After a restore, ends every chain and marks the queued messages that may have been sent before.
 pub(super) fn restrict_restored_messages(database: &Connection, keys: &mut KeyState) -> Result<()> {
-    if DetectedRestore::load(database)?.is_some_and(|restore| !restore.has_ended_chains) {
+    if DetectedRestore::exists(database)? {
         database.execute_cached("DELETE FROM outbound_chains", [])?;
         keys.restore_checks.mark_restored_messages(database, ADDRESS_PREFIX)?;
-        DetectedRestore { has_ended_chains: true }.store(database)?;
+        DetectedRestore::delete(database)?;
     }
     Ok(())
 }

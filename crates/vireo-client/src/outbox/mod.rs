@@ -5,6 +5,7 @@
 
 mod budget;
 mod causal_order;
+mod copy_check;
 mod device_selection;
 mod expiry_check;
 mod future_keys;
@@ -35,6 +36,7 @@ use vireo_protocol::{
 };
 
 use self::budget::{Budget, compute_copy_cost, compute_cost};
+pub(crate) use self::copy_check::ProfileStart;
 use self::expiry_check::search_archives;
 use self::gap_check::check_for_gap;
 use self::group_sealing::TimelineEnd;
@@ -93,7 +95,8 @@ struct Outbox {
     /// The recipients of the running fetches, except required ones with a failed attempt.
     expected_fetches: HashSet<AccountId>,
     running_check_count: usize,
-    has_logged_in: bool,
+    /// Taken by the gap check, at the first login.
+    start: Option<ProfileStart>,
     /// Bounded by `budget` and `MAX_CONCURRENT_FETCHES`.
     completions: mpsc::UnboundedSender<Completion>,
     /// Answers that the profile does not have yet.
@@ -113,6 +116,7 @@ struct Outbox {
 
 pub(crate) async fn run_outbox(
     context: Arc<Context>,
+    start: ProfileStart,
     mut receiver: mpsc::UnboundedReceiver<EnqueueRequest>,
 ) {
     let mut state = context.session.state().clone();
@@ -124,7 +128,7 @@ pub(crate) async fn run_outbox(
         fetches: JoinSet::new(),
         expected_fetches: HashSet::new(),
         running_check_count: 0,
-        has_logged_in: false,
+        start: Some(start),
         completions: completion_sender,
         results: Vec::new(),
         submitted_through: MessageKey::MIN,
@@ -256,9 +260,9 @@ impl Outbox {
         let now = self.context.session.state().borrow().get_relay_time();
         let login = self.context.session.state().borrow().login.clone();
         if let Some(login) = &login
-            && !std::mem::replace(&mut self.has_logged_in, true)
+            && let Some(start) = self.start.take()
         {
-            self.start_gap_check(login.devices.iter_active().count() == 1);
+            self.start_gap_check(start, login.devices.iter_active().count() == 1);
         }
         let route = login.and_then(|login| self.verify_login_route(login.route));
         let incarnation = route.map(|route| route.incarnation);
@@ -309,13 +313,13 @@ impl Outbox {
         Ok(())
     }
 
-    fn start_gap_check(&mut self, is_only_device: bool) {
+    fn start_gap_check(&mut self, start: ProfileStart, is_only_device: bool) {
         let (context, completions) = (self.context.clone(), self.completions.clone());
         self.running_check_count += 1;
         self.keys.lock().is_checking_for_gap = true;
         let keys = self.keys.clone();
         self.fetches.spawn(async move {
-            check_for_gap(&context, &keys, is_only_device).await;
+            check_for_gap(&context, &keys, start, is_only_device).await;
             let _ = completions.send(Completion::GapCheck);
         });
     }

@@ -19,7 +19,7 @@ use crate::profile::addressees::Addressees;
 use crate::profile::device_lists::load_device_list;
 use crate::profile::history::load_cursor;
 use crate::profile::outbox::{ALL_ADDRESSEES, QueuedRow, RowId, load_queued_row};
-use crate::profile::properties::{Property, record_restore};
+use crate::profile::properties::Property;
 use crate::profile::sql::Statements;
 use crate::{Error, Result};
 
@@ -37,8 +37,8 @@ pub(super) struct RestoreChecks {
 
 #[derive(Clone, Copy)]
 pub(super) struct RestoreCheck {
-    recipient: AccountId,
-    flow_key: MessageKey,
+    pub recipient: AccountId,
+    pub flow_key: MessageKey,
 }
 
 /// A check, and whether the profile has been restored.
@@ -160,20 +160,6 @@ impl RestoreCheck {
             Envelope::sign_batch(&[message], context.federation.id(), &context.device_key);
         context.session.has_flow_reached(envelopes.remove(0), incarnation).await
     }
-}
-
-/// Records a restore if the home has a copy of a sent message that the profile has forgotten.
-pub(super) async fn check_copy_flow(context: &Context) -> Result<()> {
-    let recipient = context.account;
-    let load_key = move |database: &_| load_flow_key(database, recipient);
-    let flow_key = context.profile.read(load_key).await?;
-    // Another process may have advanced the flow during the check.
-    if (RestoreCheck { recipient, flow_key }).run(context).await.1
-        && context.profile.read(load_key).await? == flow_key
-    {
-        context.profile.write(record_restore).await?;
-    }
-    Ok(())
 }
 
 /// Moves later keys ahead of the clock, exponentially, after the home has refused `key` as out of order.

@@ -28,7 +28,7 @@ use crate::profile::deliveries::{GroupMessage, convert_to_wire_id};
 use crate::profile::device_lists::{load_active_devices, store_device_list};
 use crate::profile::history::load_cursor;
 use crate::profile::outbox::{self as table, Job, QueuedRow, SharedAliasIds};
-use crate::profile::properties::{DetectedRestore, Property};
+use crate::profile::properties::{Property, may_lack_keys};
 use crate::profile::sent::{Anchor, SentRecord, store_own_record};
 use crate::profile::sql::Statements;
 use crate::profile::unsaved_erasure::DeletedRows;
@@ -98,7 +98,7 @@ pub(super) fn seal_queued_rows(
         deleted_rows,
         has_erased: false,
         needs_alias_ids: SharedAliasIds::load(database)?.is_none(),
-        is_restored: DetectedRestore::exists(database)?,
+        may_lack_keys: may_lack_keys(database, sender.incarnation)?,
         resolved: HashMap::new(),
         groups: GroupBatch::new(waiting),
         copies: BatchCopies {
@@ -164,7 +164,7 @@ pub(super) struct Batch<'a> {
     /// Whether one of `deleted_rows` has left the queue.
     has_erased: bool,
     needs_alias_ids: bool,
-    is_restored: bool,
+    may_lack_keys: bool,
     /// Each account is resolved at most once, because that consumes the fetched keys.
     pub resolved: HashMap<AccountId, ActiveDevices>,
     pub copies: BatchCopies,
@@ -454,10 +454,10 @@ impl Batch<'_> {
         Ok(())
     }
 
-    /// Returns whether the row `id` has an idempotency key that the profile may have used before its restore.
+    /// Returns whether the row `id` has an idempotency key that the profile may have used before a restore.
     pub fn may_have_forgotten(&self, id: table::RowId) -> Result<bool> {
         let sql = "SELECT 1 FROM outbox WHERE id = ? AND idempotency_key IS NOT NULL";
-        Ok(self.is_restored && self.database.prepare_cached(sql)?.exists([id])?)
+        Ok(self.may_lack_keys && self.database.prepare_cached(sql)?.exists([id])?)
     }
 
     /// Returns the attributes of the message `id` that `row` sends, and whether the application has deleted it.

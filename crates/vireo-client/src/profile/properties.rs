@@ -130,17 +130,29 @@ impl Property for NeverRestored {
     const NAME: &'static str = "never_restored";
 }
 
-/// Stored for ever once the profile has found that it is a restored backup, which may lack idempotency keys.
+/// The incarnation in which the profile has every idempotency key that its device has used: that of its creation,
+/// because a recovery deletes the evidence of a restore. After a restore, it is none.
 #[derive(Serialize, Deserialize)]
-pub(crate) struct DetectedRestore {
-    /// Whether the outbox has ended the chains of its groups since.
-    pub has_ended_chains: bool,
+pub(crate) struct CompleteKeys(pub Option<u64>);
+
+impl Property for CompleteKeys {
+    const NAME: &'static str = "complete_idempotency_keys";
 }
+
+/// Returns whether a message with a new idempotency key may repeat one that the profile has forgotten.
+pub(crate) fn may_lack_keys(database: &Connection, incarnation: u64) -> Result<bool> {
+    Ok(CompleteKeys::load(database)?.map_or(Some(1), |keys| keys.0) != Some(incarnation))
+}
+
+/// Stored from the detection of a restore until the outbox has ended the chains of its groups.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct DetectedRestore;
 
 impl Property for DetectedRestore {
     const NAME: &'static str = "detected_restore";
 }
 
 pub(crate) fn record_restore(database: &Connection) -> Result<()> {
-    DetectedRestore { has_ended_chains: false }.store(database)
+    CompleteKeys(None).store(database)?;
+    DetectedRestore.store(database)
 }
