@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use vireo_client::{EntryKind, RepairFailure};
 
-use super::Checker;
+use super::{Checker, get_shown_message};
 use crate::history::{MessageRecord, Phase};
 
 impl Checker<'_> {
@@ -46,7 +46,13 @@ impl Checker<'_> {
             && (last.is_some_and(|last| !last.addressees.is_empty())
                 || self.has_removed_reader(index)
                 || self.may_be_repeated(index));
-        let has_only_copies = self.may_precede_recipient_recovery(index)
+        // A copy does not name the recipient's incarnation, so one from after a recovery is offered too.
+        let is_offered_and_missing = self.history.accounts[message.recipient_index].incarnation > 1
+            && self
+                .iter_observations(message.recipient_index)
+                .all(|observation| get_shown_message(observation.entry) != Some(index));
+        let has_only_copies = (self.may_precede_recipient_recovery(index)
+            || is_offered_and_missing)
             && (self.is_lost_by_restore(message) || self.has_been_removed(message.device_index));
         has_no_addressee_left || has_only_copies
     }
