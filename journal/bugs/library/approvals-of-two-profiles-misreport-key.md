@@ -7,5 +7,6 @@
 **Cause.** A profile records only its own approvals.
 
 **Fix.** It reads the new timeline for another approval of the device, and then fails as it does for any device that another profile has approved. A repetition without the key records that too.
+It first did so only when it sealed its approval, so the mark was missing if it was killed and the next process sealed it. Mark and approval are now stored together.
 
 **Test.** `client::approvals::approval_fails_if_another_profile_has_approved_without_the_key_after_a_recovery`.

@@ -245,7 +245,6 @@ fn erase_sent_messages(
             for sql in [
                 "UPDATE sent SET is_confirmed = 1 WHERE message_id = ?",
                 "DELETE FROM sent_contents WHERE id = (SELECT id FROM sent WHERE message_id = ?)",
-                "DELETE FROM resends WHERE message_id = ? AND is_due",
             ] {
                 database.execute_cached(sql, [id.0])?;
             }
@@ -267,7 +266,10 @@ fn erase_queued_jobs(database: &Connection, account: AccountId, ids: &[HeaderId]
                WHERE recipient = ? AND job IS NOT NULL AND length(content) > 0";
     for (row_id, Encoded(job)) in database.query_rows::<(RowId, _)>(sql, [account.0])? {
         match job {
-            Job::Resend { original, .. } if ids.contains(&original.id) => {
+            // A due resend without content is refused. No notice of an expiry would end the requester's repair.
+            Job::Resend { original, device } if ids.contains(&original.id) => {
+                let sql = "UPDATE resends SET is_due = 1 WHERE message_id = ? AND requester = ?";
+                database.execute_cached(sql, (original.id.0, Encoded(Peer { account, device })))?;
                 cancel_row(database, row_id)?
             }
             Job::Copies(_) => {

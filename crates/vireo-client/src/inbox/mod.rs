@@ -122,9 +122,9 @@ async fn receive_entries(
             location.store_unless_outdated(database)?;
             store_items(database, recipient, items, now, replay.as_deref(), is_collecting)
         };
-        let StoredBatch { cursor: stored, has_only_messages, .. } =
+        let StoredBatch { cursor: stored, has_only_messages, has_erased } =
             context.profile.write_with_deferred_erasure(store, |batch| batch.has_erased).await?;
-        if !has_only_messages {
+        if !has_only_messages || has_erased {
             context.outbox_wakeup.notify_one();
             context.review.wakeup.notify_one();
             context.review.resend_wakeup.notify_one();

@@ -35,6 +35,7 @@ impl Context {
             }
             let erase = move |database: &_| erase_expired_messages(database, own, now);
             self.profile.write_with_deferred_erasure(erase, |has_erased| *has_erased).await?;
+            self.review.resend_wakeup.notify_one();
         }
         Ok(None)
     }

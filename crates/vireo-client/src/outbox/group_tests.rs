@@ -90,6 +90,7 @@ fn removal_is_proved_again_after_a_change_of_devices() {
     network.seal_rows(ALICE);
     let device = &network.devices[MALLORY];
     device.set_devices(2, vec![device.identity.to_device()]);
+    device.database.execute_batch("DELETE FROM outbound_chains").unwrap();
     network.send_text(MALLORY, "has the same digest");
     assert_eq!(network.count_members(MALLORY), 1);
 }

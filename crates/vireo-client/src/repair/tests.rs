@@ -10,10 +10,12 @@ use vireo_protocol::{
 };
 
 use super::*;
+use crate::conversations::deletion::{Reach, erase_message};
 use crate::crypto::prekeys::create_identity;
 use crate::entry::START_CURSOR;
 use crate::message_id::HeaderId;
 use crate::outbox::results::Results;
+use crate::payload::attributes::Target;
 use crate::payload::notice::Notice;
 use crate::payload::{Original, ReadReceipt, RepairToken, get_device_prefix};
 use crate::peer::Peer;
@@ -22,7 +24,7 @@ use crate::profile::addressees::record_addressees;
 use crate::profile::device_lists::{load_device_list, store_device_list};
 use crate::profile::outbox::{Job, load_queued_row, store_envelope, store_job_key};
 use crate::profile::properties::Identity;
-use crate::profile::sent::{SentRecord, store_own_record};
+use crate::profile::sent::{SentRecord, load_status, store_copied_record, store_own_record};
 use crate::profile::sql::Encoded;
 use crate::{EntryKind, MAX_CONTENT_BYTES, RepairFailure, SentStatus};
 
@@ -159,6 +161,51 @@ fn message_is_resent_for_30_days_and_the_refusal_is_one_entry() {
     assert_eq!(send_request(age + MILLISECOND), Some(Err(RepairFailure::TooOld)));
     assert_eq!(get_failure(fixture.read_request(original)), Some(RepairFailure::TooOld));
     assert_eq!(fixture.read_request(original), EntryKind::Control);
+}
+
+#[test]
+fn request_is_refused_if_its_message_disappears_before_the_resend() {
+    for is_resend_queued in [false, true] {
+        let fixture = Fixture::new();
+        let (original, repairs) = (fixture.store_message(1), fixture.to_repairs(Duration::ZERO));
+        repairs.answer_request(fixture.addressee, original, None).unwrap();
+        if is_resend_queued {
+            fixture.queue_resends(Duration::ZERO);
+        }
+        let (own, target) = (repairs.own, Target { id: original.id, key: None });
+        erase_message(&fixture.database, own, own.account, target, Reach::BothAccounts).unwrap();
+        fixture.queue_resends(Duration::ZERO);
+        let jobs = fixture.take_jobs();
+        let is_reported = matches!(
+            jobs[usize::from(is_resend_queued)..],
+            [Job::Notice(Notice::RepairRefused { .. }), Job::Notice(Notice::Undelivered { .. })]
+        );
+        assert!(is_reported, "is_resend_queued is {is_resend_queued}");
+    }
+}
+
+/// The device cannot tell which incarnation has got the message.
+#[test]
+fn copy_from_after_a_recovery_is_unconfirmed_once_no_device_has_its_message() {
+    let fixture = Fixture::new();
+    let (repairs, recipient) = (fixture.to_repairs(Duration::ZERO), fixture.addressee.account);
+    repairs.record_copy_recipient(recipient).unwrap();
+    let recovered_at = START_TIME - Duration::from_mins(1);
+    fixture.database.execute("UPDATE recipients SET recovered_at = ?", [recovered_at.0]).unwrap();
+    let (id, key) = (HeaderId::generate(), MessageKey::new(START_TIME, [0; 10]));
+    let content = Some(vec![0].into());
+    let record = SentRecord { id, key, recipient, status: SentStatus::Delivered, content };
+    let removed_device = SecretKey::generate().to_id();
+    store_copied_record(&fixture.database, &record, removed_device, START_CURSOR).unwrap();
+    repairs.track_copies(vec![record], 1).unwrap();
+    assert!(matches!(fixture.take_jobs()[..], [Job::Notice(Notice::Offer { .. })]));
+
+    let unconfirmed = SentStatus::Unreadable(RepairFailure::Unconfirmed);
+    let statuses = [fixture.addressee, fixture.new_device].map(|reader| {
+        repairs.handle_offer_answer(reader, &[], &[id]).unwrap();
+        load_status(&fixture.database, key).unwrap().unwrap()
+    });
+    assert_eq!(statuses, [SentStatus::Delivered, unconfirmed]);
 }
 
 #[test]
@@ -468,6 +515,34 @@ fn message_of_an_outbox_that_is_restored_after_a_year_is_shown_once() {
     };
     assert_eq!([0, 365].map(is_shown_after), [true, false]);
     assert!(!is_shown_after(366), "the recipient has forgotten the message id");
+}
+
+/// Returns a profile that has shown one message `age` ago.
+fn show_old_message(age: Duration) -> (Fixture, Original) {
+    let fixture = Fixture::new();
+    let original = Original { id: HeaderId::generate(), key: MessageKey::new(START_TIME, [0; 10]) };
+    fixture.to_repairs(Duration::ZERO).accept_content(fixture.addressee.account, original).unwrap();
+    delete_obsolete_rows(&fixture.database, START_TIME + age).unwrap();
+    (fixture, original)
+}
+
+#[test]
+#[should_panic(expected = "known issue")]
+fn device_that_is_linked_a_year_later_shows_no_message_of_a_restored_outbox() {
+    let age = RECEIVED_ID_RETENTION + MILLISECOND;
+    let ((approver, original), linked) = (show_old_message(age), Fixture::new());
+    let repairs = linked.to_repairs(age);
+    inherited::InheritedRepairs::load(&approver.database).unwrap().store(repairs).unwrap();
+    let shown_key = repairs.accept_content(approver.addressee.account, original).unwrap();
+    assert_eq!(shown_key, None, "known issue: the linked device gets history");
+}
+
+#[test]
+#[should_panic(expected = "known issue")]
+fn received_message_takes_no_space_after_a_century() {
+    let (fixture, _) = show_old_message(100 * RECEIVED_ID_RETENTION);
+    let rows = fixture.database.query_rows::<(i64,)>("SELECT digest FROM received_digests", []);
+    assert_eq!(rows.unwrap(), [], "known issue: the profile keeps a digest");
 }
 
 #[test]
