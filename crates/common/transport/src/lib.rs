@@ -42,6 +42,7 @@ pub use proxy::{ProxyRules, Tunnel};
 pub use proxy_protocol::{Balancers, format_proxy_header, read_proxy_header};
 pub use resolver::{NODE_RESOLVER, Resolver};
 pub use socket::{
-    TrafficClass, bind_tcp_listener, delay_acknowledgements, select_interface, set_traffic_class,
+    TrafficClass, bind_tcp_listener, delay_acknowledgements, flush_acknowledgement,
+    select_interface, set_traffic_class,
 };
 pub use tcp_info::read_min_round_trip;

@@ -33,10 +33,21 @@ pub fn delay_acknowledgements<'a, S>(socket: &'a S)
 where
     SockRef<'a>: From<&'a S>,
 {
+    set_quick_acknowledgements(socket.into(), false);
+}
+
+/// Sends a waiting acknowledgement that no data will follow. Its timeout would end
+/// [`delay_acknowledgements`], so that the next request would get one before its response.
+pub fn flush_acknowledgement(socket: &std::net::TcpStream) {
+    set_quick_acknowledgements(socket.into(), true);
+    delay_acknowledgements(socket);
+}
+
+fn set_quick_acknowledgements(socket: SockRef<'_>, is_enabled: bool) {
     #[cfg(any(target_os = "linux", target_os = "android"))]
-    let _ = SockRef::from(socket).set_tcp_quickack(false);
+    let _ = socket.set_tcp_quickack(is_enabled);
     #[cfg(not(any(target_os = "linux", target_os = "android")))]
-    let _ = socket;
+    let _ = (socket, is_enabled);
 }
 
 /// Where a connection's packets rank among the others that leave this machine.

@@ -33,6 +33,8 @@ pub(crate) struct Dispatcher {
     login: LoginState,
     sent_receipt: Option<Receipt>,
     upload_slot: Option<UploadSlot>,
+    /// The highest id since the last [`Self::take_max_request_id`].
+    max_request_id: Option<u64>,
 }
 
 enum LoginState {
@@ -63,7 +65,16 @@ impl Dispatcher {
         session.set_protocol_version(client.protocol_version);
         session.send_frame(&RelayFrame::Hello { info, nonce });
         let login = LoginState::Anonymous;
-        Self { service, session, client, nonce, login, sent_receipt: None, upload_slot: None }
+        Self {
+            service,
+            session,
+            client,
+            nonce,
+            login,
+            sent_receipt: None,
+            upload_slot: None,
+            max_request_id: None,
+        }
     }
 
     /// Closes a session without a login whose incomplete message exceeds a limit.
@@ -93,6 +104,7 @@ impl Dispatcher {
                 self.login = LoginState::Pending(request_id, Box::pin(result));
             }
             Ok(ClientFrame { request_id, request }) => {
+                self.max_request_id = self.max_request_id.max(Some(request_id));
                 if let Err(error) = self.start_request(request_id, request, frame.len()) {
                     self.session.send_response(request_id, 0, Err(error));
                 }
@@ -102,6 +114,10 @@ impl Dispatcher {
                 Err(_) => self.session.close(Some(error.into())),
             },
         }
+    }
+
+    pub(crate) fn take_max_request_id(&mut self) -> Option<u64> {
+        self.max_request_id.take()
     }
 
     pub(crate) fn is_logging_in(&self) -> bool {

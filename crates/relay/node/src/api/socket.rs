@@ -8,7 +8,7 @@ use std::time::Duration;
 use bytes::BytesMut;
 use tokio::time::Instant;
 use tungstenite::protocol::frame::coding::Control;
-use vireo_protocol::{ApiError, ErrorCode};
+use vireo_protocol::{ApiError, ErrorCode, NOTIFICATION_REQUEST_ID};
 
 use crate::api::activity::{Activity, IdleAction};
 use crate::api::dispatcher::Dispatcher;
@@ -97,6 +97,10 @@ impl Socket {
         }
         self.check_activity(now);
         self.write_output(now)?;
+        // The responses to these requests wait for a later frame.
+        if self.dispatcher.take_max_request_id() == Some(NOTIFICATION_REQUEST_ID) {
+            self.stream.flush_acknowledgement();
+        }
         if self.phase != Phase::Open {
             return self.close_stream(context);
         }

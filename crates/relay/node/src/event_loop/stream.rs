@@ -184,6 +184,11 @@ impl Stream {
                 && self.tls.as_ref().is_some_and(|tls| tls.connection.wants_write()))
     }
 
+    /// See [`vireo_transport::flush_acknowledgement`].
+    pub fn flush_acknowledgement(&self) {
+        vireo_transport::flush_acknowledgement(&self.socket);
+    }
+
     pub fn shut_down_output(&self) -> io::Result<()> {
         self.socket.shutdown(Shutdown::Write)
     }
