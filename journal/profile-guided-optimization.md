@@ -28,3 +28,9 @@ A changed function, or every function under another compiler version, is optimiz
 The last commit with the wrapper and the profile is `c214065c`. In its release build, a relay with an erased disk died of SIGSEGV in four demos of four. The fault is a `movaps` to `0xa8(%rsp)`,
 which is not aligned, in `DirectoryClient::execute_request`. That is safe code, so the likely cause is a miscompilation by Rust 1.95. A build of `334572ad` without the profile and with 16 code generation units
 passed that step. CI runs only debug builds, and the benchmarks erased no disk, so neither showed it. Before another attempt, run the system tests on the release build.
+
+**The cause is in LLVM, and can affect any optimized build.** The core file has `%rsp` at a multiple of 16, as the ABI requires. So the stack was intact, and the instruction's constant offset could never be aligned: no
+undefined behaviour at run time, in our four `unsafe` blocks or in a dependency, can produce that. The symptom is that of [LLVM issue 208092](https://github.com/llvm/llvm-project/issues/208092), in which `MemCpyOpt` lowers a stack slot's
+alignment below that of a copy into it. It was fixed after LLVM 22.1.2, which Rust 1.95 has, and no compiler option disables that step. The crashing binary was not kept, so the match rests on the symptom.
+
+The wrong instruction shows in the disassembly, so `testing/check-stack-alignment` searches a binary for it. It sees only offsets from `%rsp`.
