@@ -2,10 +2,8 @@
 //!
 //! The latest ones are *unstored*: they enter the memtable together, before anything reads them.
 
-use std::hash::BuildHasher;
 use std::ops::Range;
 
-use hashbrown::DefaultHashBuilder;
 use vireo_state::Keyspace;
 use vireo_state::key_layout::is_flow_key;
 
@@ -29,7 +27,6 @@ pub(crate) struct UncommittedWrites {
     stored_count: usize,
     /// Has the bit of the key of each unstored write.
     unstored_keys: [u64; 32],
-    hasher: DefaultHashBuilder,
 }
 
 /// The ranges refer to `encoded`, where `value` ends the operation.
@@ -157,10 +154,14 @@ impl UncommittedWrites {
         Operation { kind: write.kind, keyspace: write.keyspace, key, value }
     }
 
-    /// Returns the word index and the bit of `key` in `unstored_keys`.
+    /// Returns the word index and the bit of `key` in `unstored_keys`. A collision only stores the
+    /// writes earlier, so the first and the last 8 bytes suffice.
     #[inline]
     fn locate_key(&self, key: &[u8]) -> (usize, u64) {
-        let hash = self.hasher.hash_one(key);
+        let [first, last] = [key.first_chunk(), key.last_chunk()]
+            .map(|bytes| bytes.copied().map_or(0, u64::from_le_bytes));
+        let word = first ^ last.rotate_left(29) ^ key.len() as u64;
+        let hash = word.wrapping_mul(0x9e37_79b9_7f4a_7c15) >> 48;
         (hash as usize / 64 % self.unstored_keys.len(), 1 << (hash % 64))
     }
 }

@@ -30,10 +30,16 @@ pub(super) struct RemovedWrite {
 }
 
 impl ActiveRows {
+    /// See [`RowTable::prefetch_index`].
+    #[inline]
+    pub fn prefetch_index(&self, keyspace: Keyspace, key_hash: u32) {
+        self.tables[keyspace as usize].prefetch_index(key_hash);
+    }
+
     /// See [`RowTable::prefetch_row`].
     #[inline]
-    pub fn prefetch_row(&self, keyspace: Keyspace, key_hash: u32) -> u8 {
-        self.tables[keyspace as usize].prefetch_row(key_hash)
+    pub fn prefetch_row(&mut self, keyspace: Keyspace, key_hash: u32) {
+        self.tables[keyspace as usize].prefetch_row(key_hash);
     }
 
     /// Returns the `write_index` of the previous write of the key, if that belongs to the same commit.

@@ -6,7 +6,6 @@
 use std::sync::Arc;
 
 use parking_lot::MappedMutexGuard;
-use vireo_state::Keyspace;
 
 use super::active::ActiveRows;
 use super::{AppliedCommit, Memtable, SHARD_COUNT, Shard, WriteId, get_shard_index};
@@ -75,12 +74,12 @@ impl LockedWrites<'_> {
     ) -> isize {
         let writes = || self.operations.iter().zip(self.key_hashes);
         let get_position = |key| usize::from(self.positions[get_shard_index(key)]);
-        let prefetch_row = |keyspace: Keyspace, key, key_hash| {
-            self.shards[get_position(key)].active.prefetch_row(keyspace, key_hash)
-        };
-        std::hint::black_box(writes().fold(0, |sum, (operation, key_hash)| {
-            sum ^ prefetch_row(operation.keyspace, operation.key, key_hash)
-        }));
+        for (&Operation { keyspace, key, .. }, key_hash) in writes() {
+            self.shards[get_position(key)].active.prefetch_index(keyspace, key_hash);
+        }
+        for (&Operation { keyspace, key, .. }, key_hash) in writes() {
+            self.shards[get_position(key)].active.prefetch_row(keyspace, key_hash);
+        }
         for (index, (operation, key_hash)) in writes().enumerate() {
             store(&mut self.shards[get_position(operation.key)].active, operation, key_hash, index);
         }

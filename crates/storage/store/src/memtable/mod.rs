@@ -11,6 +11,7 @@ mod frozen;
 mod key_order;
 mod locked_writes;
 mod row_cache;
+mod row_index;
 mod row_table;
 mod undo_log;
 

@@ -4,8 +4,9 @@
 //! with its header, key and value. A new row causes no miss, and an update in place two.
 
 use bytes::Buf;
-use hashbrown::HashTable;
+use vireo_state::prefetch_value;
 
+use super::row_index::RowIndex;
 use crate::batch::OperationKind;
 
 /// Memory of a row's entries in the index and in the key order.
@@ -15,13 +16,14 @@ const MAX_INLINE_BYTES: usize = 240;
 /// Lets the integers in a value grow without moving it.
 const SLACK_BYTES: usize = 6;
 const HEADER_BYTES: usize = 14;
+/// Covers the row of a flow.
+const PREFETCHED_BYTES: usize = 192;
 
 /// Rows are never removed or moved, so a [`RowId`] stays valid.
 #[derive(Default)]
 pub(super) struct RowTable {
     bytes: Vec<u8>,
-    /// The hash of each key, and its row.
-    rows: HashTable<(u32, RowId)>,
+    index: RowIndex,
     long_values: Vec<Box<[u8]>>,
 }
 
@@ -72,23 +74,30 @@ impl RowTable {
         let add_margin = |length: usize| length + length / 8;
         Self {
             bytes: Vec::with_capacity(add_margin(self.bytes.len())),
-            rows: HashTable::with_capacity(self.rows.len()),
+            index: self.index.create_successor(),
             long_values: Vec::with_capacity(add_margin(self.long_values.len())),
         }
     }
 
     #[inline]
     pub fn find_row(&self, key: &[u8], key_hash: u32) -> Option<RowId> {
-        let has_key = |&(hash, row): &(u32, RowId)| hash == key_hash && self.get_key(row) == key;
-        self.rows.find(widen_hash(key_hash), has_key).map(|&(_, row)| row)
+        self.index.find_offsets(key_hash).map(RowId).find(|&row| self.get_key(row) == key)
     }
 
-    /// Loads what [`Self::find_row`] reads into the CPU's cache. The result has no meaning.
+    /// Starts to load what [`Self::prefetch_row`] reads into the CPU's cache.
     #[inline]
-    pub fn prefetch_row(&self, key_hash: u32) -> u8 {
-        let entry = self.rows.find(widen_hash(key_hash), |entry| entry.0 == key_hash);
-        let read_byte = |offset: u32| self.bytes.get(offset as usize).copied().unwrap_or(0);
-        entry.map_or(0, |&(_, RowId(offset))| read_byte(offset) ^ read_byte(offset + 64))
+    pub fn prefetch_index(&self, key_hash: u32) {
+        self.index.prefetch_slot(key_hash);
+    }
+
+    /// Starts to load the row that probably has `key_hash`, or the memory for a new one.
+    #[inline]
+    pub fn prefetch_row(&mut self, key_hash: u32) {
+        let offset = self.index.find_offsets(key_hash).next();
+        match offset {
+            Some(offset) => prefetch_prefix(&self.bytes[offset as usize..]),
+            None => prefetch_prefix(self.bytes.spare_capacity_mut()),
+        }
     }
 
     /// Adds an unchanged row for an absent `key`, and its memory to `byte_count`.
@@ -112,7 +121,7 @@ impl RowTable {
         };
         self.bytes.extend_from_slice(&header.encode());
         self.bytes.extend_from_slice(key);
-        self.rows.insert_unique(widen_hash(key_hash), (key_hash, row), |entry| widen_hash(entry.0));
+        self.index.insert_offset(key_hash, row.0);
         *byte_count += (HEADER_BYTES + key.len()).cast_signed() + ENTRY_BYTES;
         (row, header)
     }
@@ -245,7 +254,7 @@ impl RowState {
     }
 }
 
-/// The table uses both the highest and the lowest bits of a hash.
-fn widen_hash(hash: u32) -> u64 {
-    u64::from(hash) << 32 | u64::from(hash)
+#[inline]
+fn prefetch_prefix<Byte>(bytes: &[Byte]) {
+    prefetch_value(&bytes[..bytes.len().min(PREFETCHED_BYTES)]);
 }
