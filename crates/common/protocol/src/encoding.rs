@@ -109,8 +109,18 @@ impl<'de> Deserialize<'de> for Blob {
 macro_rules! define_byte_array {
     ($(#[doc = $doc:literal])+ $name:ident, $length:literal, $pattern:expr) => {
         $(#[doc = $doc])+
-        #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
+        #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
         pub struct $name(pub [u8; $length]);
+
+        /// A fast hasher inlines these calls, unlike one for a slice.
+        impl std::hash::Hash for $name {
+            #[inline]
+            fn hash<H: std::hash::Hasher>(&self, hasher: &mut H) {
+                for word in self.0.as_chunks().0 {
+                    hasher.write_u128(u128::from_le_bytes(*word));
+                }
+            }
+        }
 
         impl std::fmt::Debug for $name {
             fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {

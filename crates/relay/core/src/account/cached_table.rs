@@ -9,7 +9,7 @@ use crate::store::TABLE_PREFIX_BYTES;
 
 /// The bytes of a key after its table's prefix, padded with zeros.
 pub(super) type KeySuffix = [u8; 64];
-type Tag = [u8; 2];
+type Tag = u16;
 
 #[derive(Debug)]
 pub(super) struct CachedTable<T> {
@@ -17,6 +17,8 @@ pub(super) struct CachedTable<T> {
     tags: SmallVec<[Tag; 8]>,
     /// In no order. A value of none records that the row is absent.
     rows: Vec<(KeySuffix, Option<T>)>,
+    /// The index of the last row that was prefetched or set, which a search tries first.
+    recent_index: u16,
     /// Whether every other row is absent.
     is_complete: bool,
 }
@@ -35,7 +37,7 @@ pub(super) trait UntypedTable: Any {
 
 impl<T> Default for CachedTable<T> {
     fn default() -> Self {
-        Self { tags: SmallVec::new(), rows: Vec::new(), is_complete: false }
+        Self { tags: SmallVec::new(), rows: Vec::new(), recent_index: 0, is_complete: false }
     }
 }
 
@@ -51,7 +53,7 @@ impl<T> CachedTable<T> {
     pub fn set_row(&mut self, suffix: &KeySuffix, value: Option<T>) {
         match self.find_index(suffix) {
             Some(index) if value.is_none() && self.is_complete => self.remove_index(index),
-            Some(index) => self.rows[index].1 = value,
+            Some(index) => (self.rows[index].1, self.recent_index) = (value, index as u16),
             None if value.is_none() && self.is_complete => {}
             None => {
                 if self.rows.len() == MAX_ROW_COUNT {
@@ -62,6 +64,7 @@ impl<T> CachedTable<T> {
                     // Most tables have a few rows, so doubling would waste a third of the cache.
                     self.rows.reserve_exact(1 + self.rows.len() / 3);
                 }
+                self.recent_index = self.rows.len() as u16;
                 self.tags.push(compute_tag(suffix));
                 self.rows.push((*suffix, value));
             }
@@ -83,12 +86,22 @@ impl<T> CachedTable<T> {
     }
 
     fn find_index(&self, suffix: &KeySuffix) -> Option<usize> {
-        self.iter_candidates(compute_tag(suffix)).find(|&index| self.rows[index].0 == *suffix)
+        let (tag, index) = (compute_tag(suffix), usize::from(self.recent_index));
+        if self.tags.get(index) == Some(&tag) && self.rows[index].0 == *suffix {
+            return Some(index);
+        }
+        self.iter_candidates(tag).find(|&index| self.rows[index].0 == *suffix)
     }
 
     fn iter_candidates(&self, tag: Tag) -> impl Iterator<Item = usize> {
-        memchr::memchr_iter(tag[0], self.tags.as_flattened())
-            .map(|offset| offset / size_of::<Tag>())
+        // Without a branch for each tag, the compiler compares a whole chunk in vector registers.
+        let has_tag = move |chunk: &[Tag; CHUNK_TAG_COUNT]| {
+            chunk.iter().fold(false, |is_found, other| is_found | (*other == tag))
+        };
+        let chunks = self.tags.as_chunks().0;
+        (0..=chunks.len())
+            .filter(move |&number| chunks.get(number).is_none_or(has_tag))
+            .flat_map(|number| (number * CHUNK_TAG_COUNT..self.tags.len()).take(CHUNK_TAG_COUNT))
             .filter(move |&index| self.tags[index] == tag)
     }
 
@@ -114,7 +127,10 @@ impl<T: 'static> UntypedTable for CachedTable<T> {
     fn prefetch_row(&mut self, suffix: &KeySuffix) {
         let index = self.iter_candidates(compute_tag(suffix)).next();
         match index {
-            Some(index) => prefetch_value(&self.rows[index]),
+            Some(index) => {
+                self.recent_index = index as u16;
+                prefetch_value(&self.rows[index]);
+            }
             None => self.rows.spare_capacity_mut().iter().take(1).for_each(prefetch_value),
         }
     }
@@ -133,9 +149,10 @@ pub(super) fn get_key_suffix(key: &[u8]) -> KeySuffix {
 
 /// Keys consist of public keys. Ones that are chosen to collide cost a comparison with each row.
 fn compute_tag(suffix: &KeySuffix) -> Tag {
-    [suffix[1] ^ suffix[34], suffix[4] ^ suffix[37]]
+    Tag::from_le_bytes([suffix[1] ^ suffix[34], suffix[4] ^ suffix[37]])
 }
 
+const CHUNK_TAG_COUNT: usize = 32;
 /// For each table. Beyond it, a new row replaces another.
 pub(super) const MAX_ROW_COUNT: usize = 1024;
 
