@@ -25,9 +25,6 @@ use crate::{error::CodedError, logging::LogFormat, output::Output};
 const USAGE_EXIT_CODE: u8 = 2;
 /// Worker threads of every command except a node, which has one per core.
 const COMMAND_THREAD_COUNT: usize = 2;
-/// Transparent huge pages save 6 to 9% of the CPU time. They cost 35 MiB or more, which would take a
-/// one-core relay beyond 128 MiB. See `journal/storage-write-back.md`.
-const MIN_CORE_COUNT_FOR_HUGE_PAGES: usize = 2;
 
 /// Parses the process arguments, runs the command and reports its error, if any.
 pub fn run_command_line() -> ExitCode {
@@ -154,9 +151,11 @@ fn start_runtime(arguments: Arguments, output: Output) -> anyhow::Result<()> {
         _ => std::thread::available_parallelism().map_or(1, usize::from),
     };
     // Child processes inherit the setting, so the commands that start nodes keep huge pages.
-    if core_count < MIN_CORE_COUNT_FOR_HUGE_PAGES || matches!(arguments.command, Command::User(_)) {
-        // A sandbox may refuse the call, which costs only memory.
-        let _ = rustix::thread::disable_transparent_huge_pages(true);
+    // A relay allows them while it is busy.
+    if core_count == 1
+        || matches!(arguments.command, Command::User(_) | Command::Relay(RelayCommand::Run(_)))
+    {
+        vireo_transport::huge_pages::allow_huge_pages(false);
     }
     let context = Context { output, profile: arguments.profile };
     if let Command::Relay(RelayCommand::Run(_)) = arguments.command {

@@ -11,6 +11,7 @@ mod device;
 mod dialer;
 mod frame;
 mod held_writes;
+pub mod huge_pages;
 mod identity;
 mod listener;
 #[cfg(unix)]

@@ -2,6 +2,7 @@
 //!
 //! One thread saves a quiet relay the wake-ups between partitions, and the allocator's pages of the
 //! other threads. A task changes threads when it is next polled, so idle connections cost nothing.
+//! Only spread loops use huge pages.
 //!
 //! *Saturated* loops must not leave a core idle: each stays on its own, and waits less for a tick.
 //! See `journal/data-plane.md`.
@@ -9,6 +10,8 @@
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicBool, AtomicU64};
 use std::time::{Duration, Instant};
+
+use vireo_transport::huge_pages::allow_huge_pages;
 
 #[derive(Default)]
 pub(super) struct Spreading {
@@ -41,7 +44,10 @@ impl Spreading {
         if elapsed >= sample_duration {
             let busy_time = Duration::from_nanos(self.busy_nanoseconds.swap(0, Relaxed));
             let load = busy_time.div_duration_f64(elapsed);
-            self.is_spread.store(load >= min_load, Relaxed);
+            let is_spread = load >= min_load;
+            if self.is_spread.swap(is_spread, Relaxed) != is_spread && loop_count > 1 {
+                allow_huge_pages(is_spread);
+            }
             let threshold =
                 if self.is_saturated() { MIN_SATURATED_LOAD } else { MAX_UNSATURATED_LOAD };
             self.is_saturated
