@@ -10,6 +10,8 @@ use vireo_protocol::{LinkFrame, PeerMessage, PullReply, PullResult, Verdict, enc
 pub(crate) struct SendQueue {
     ordinary_frames: Vec<LinkFrame>,
     ordinary_bytes: u64,
+    /// The next batch is probably as long, and each growth would copy its frames.
+    last_batch_length: usize,
     bulk_frames: VecDeque<LinkFrame>,
     attachment_frames: VecDeque<LinkFrame>,
 }
@@ -34,6 +36,9 @@ impl SendQueue {
             _ => MAX_UNCONNECTED_BYTES,
         };
         if !is_bulk && self.ordinary_bytes < max_bytes {
+            if self.ordinary_frames.is_empty() {
+                self.ordinary_frames.reserve_exact(self.last_batch_length * 3 / 2 + 2);
+            }
             self.ordinary_bytes += byte_count;
             self.ordinary_frames.push(frame);
         } else if is_bulk && is_connected && self.bulk_frames.len() < MAX_BULK_FRAMES {
@@ -61,6 +66,7 @@ impl SendQueue {
         self.ordinary_frames.extend(self.bulk_frames.pop_front());
         let count = self.attachment_frames.len().min(MAX_BATCH_ATTACHMENT_FRAMES);
         self.ordinary_frames.extend(self.attachment_frames.drain(..count));
+        self.last_batch_length = self.ordinary_frames.len();
         std::mem::take(&mut self.ordinary_frames)
     }
 

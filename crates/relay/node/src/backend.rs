@@ -19,7 +19,7 @@ use crate::Leader;
 use crate::Relay;
 use crate::congestion::spread_retries;
 use crate::event_loop::EventLoops;
-use crate::relay::create_no_lease_error;
+use crate::relay::{create_no_lease_error, create_not_leader_error};
 
 impl Backend for Relay {
     fn sessions(&self) -> &Sessions {
@@ -217,16 +217,23 @@ impl Relay {
     }
 
     fn forward_request(&self, reply: Reply, create_input: impl FnOnce(RequestId) -> Input) {
-        match self.get_committing_leader() {
-            Ok(leader) => leader.send_request(reply, create_input),
-            Err(error) => reply.send(Err(error)),
+        // A clone would write to a reference count that all loops share.
+        match (&*self.leader.load(), self.check_committing()) {
+            (Some(leader), Ok(())) => leader.send_request(reply, create_input),
+            (Some(_), Err(error)) => reply.send(Err(error)),
+            (None, _) => reply.send(Err(create_not_leader_error())),
         }
     }
 
-    /// During a stall, an answer would wait for a commit, and hold its session's memory until then.
     fn get_committing_leader(&self) -> Result<Arc<Leader>, ApiError> {
-        let leader = self.get_serving_leader()?;
-        self.lease.check_committing().map(|()| leader).map_err(|_| self.create_stall_error())
+        let leader = self.get_leader()?;
+        self.check_committing().map(|()| leader)
+    }
+
+    /// During a stall, an answer would wait for a commit, and hold its session's memory until then.
+    fn check_committing(&self) -> Result<(), ApiError> {
+        self.check_lease()?;
+        self.lease.check_committing().map_err(|_| self.create_stall_error())
     }
 
     fn create_stall_error(&self) -> ApiError {

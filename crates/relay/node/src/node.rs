@@ -145,7 +145,7 @@ async fn run_terms(relay: &Arc<Relay>) -> anyhow::Result<()> {
         terms.changed().await?;
         let Some(leadership) = terms.borrow_and_update().clone() else { continue };
         let (leader, mut tasks) = Leader::start(relay.clone(), leadership.commit_queue());
-        *relay.leader.write() = Some(leader);
+        relay.leader.store(Some(leader));
         relay.info_changed.notify_waiters();
         tokio::select! {
             () = leadership.wait_for_end() => {}
@@ -165,7 +165,7 @@ async fn wait_for_task_failure(tasks: &mut JoinSet<()>) -> Option<JoinError> {
 }
 
 async fn stop_leader(relay: &Relay, reason: &ApiError) {
-    let leader = relay.leader.write().take();
+    let leader = relay.leader.swap(None);
     relay.sessions.close_all(reason);
     if let Some(leader) = leader {
         leader.stop_tasks().await;

@@ -9,6 +9,7 @@ use crate::drain::Drain;
 use crate::federation_check::check_federation;
 use crate::fleet::Membership;
 use crate::lease::Lease;
+use arc_swap::ArcSwapOption;
 use parking_lot::RwLock;
 use tokio::sync::Notify;
 use vireo_config::{read_federation_file, read_key_file};
@@ -63,7 +64,7 @@ pub struct Relay {
     pub(crate) sessions: Sessions,
     pub(crate) metrics: Metrics,
     pub(crate) descriptor: RwLock<Option<Signed<RelayDescriptor>>>,
-    pub(crate) leader: RwLock<Option<Arc<Leader>>>,
+    pub(crate) leader: ArcSwapOption<Leader>,
     /// Notified when a term starts, and when it sets the descriptor.
     pub(crate) info_changed: Notify,
     pub(crate) is_descriptor_published: AtomicBool,
@@ -131,7 +132,7 @@ impl Relay {
             sessions: Sessions::default(),
             metrics: Metrics::default(),
             descriptor: RwLock::default(),
-            leader: RwLock::default(),
+            leader: ArcSwapOption::empty(),
             info_changed: Notify::new(),
             is_descriptor_published: AtomicBool::new(false),
             has_disk_space: AtomicBool::new(true),
@@ -157,16 +158,17 @@ impl Relay {
 
     /// Returns this node's leader state, or an error if this node does not lead.
     pub(crate) fn get_leader(&self) -> Result<Arc<Leader>, ApiError> {
-        self.leader.read().clone().ok_or_else(create_not_leader_error)
+        self.leader.load_full().ok_or_else(create_not_leader_error)
     }
 
     /// Returns this node's leader state if this node may answer devices and peers.
     pub(crate) fn get_serving_leader(&self) -> Result<Arc<Leader>, ApiError> {
         let leader = self.get_leader()?;
-        if !self.lease.is_valid() {
-            return Err(create_no_lease_error());
-        }
-        Ok(leader)
+        self.check_lease().map(|()| leader)
+    }
+
+    pub(crate) fn check_lease(&self) -> Result<(), ApiError> {
+        if self.lease.is_valid() { Ok(()) } else { Err(create_no_lease_error()) }
     }
 
     pub(crate) fn get_phase_durations(&self) -> &PhaseDurations {

@@ -3,6 +3,7 @@
 //! tungstenite's own stream keeps its read and write buffers at their largest size for the life of
 //! a connection. Here an idle connection has no buffer. See `journal/device-connections.md`.
 
+use std::cell::Cell;
 use std::io::Cursor;
 
 use bytes::{Buf, BytesMut};
@@ -10,6 +11,11 @@ use tungstenite::protocol::frame::FrameHeader;
 use tungstenite::protocol::frame::coding::{Control, Data, OpCode};
 use vireo_protocol::limits::MAX_FRAME_BYTES;
 use vireo_protocol::{ApiError, ErrorCode, RelayFrame};
+
+thread_local! {
+    /// The last buffer that a connection has emptied, which is still in the CPU's cache.
+    static SPARE_BUFFER: Cell<Option<BytesMut>> = const { Cell::new(None) };
+}
 
 /// A complete message from a client.
 #[derive(Debug, PartialEq, Eq)]
@@ -29,8 +35,12 @@ pub(crate) struct MessageReader {
 }
 
 impl MessageReader {
-    /// Returns the buffer to which the connection appends the bytes that it receives.
+    /// Returns the buffer to which the connection appends the bytes that it receives. Call
+    /// [`Self::take_message`] or [`Self::release_buffer`] afterwards.
     pub(crate) fn get_buffer(&mut self) -> &mut BytesMut {
+        if self.received.capacity() == 0 {
+            self.received = SPARE_BUFFER.take().unwrap_or_default();
+        }
         &mut self.received
     }
 
@@ -60,10 +70,20 @@ impl MessageReader {
                 return Ok(self.fragments.take().map(Message::Binary));
             }
         }
-        if self.received.is_empty() {
-            self.received = BytesMut::new();
-        }
+        self.release_buffer();
         Ok(None)
+    }
+
+    /// Leaves the buffer to the thread's next read, if it is empty.
+    pub(crate) fn release_buffer(&mut self) {
+        if self.received.is_empty() {
+            let mut buffer = std::mem::take(&mut self.received);
+            // Regains the capacity of the frames that have been split off and dropped.
+            _ = buffer.try_reclaim(buffer.capacity() + 1);
+            if (1..=MAX_SPARE_BUFFER_BYTES).contains(&buffer.capacity()) {
+                SPARE_BUFFER.set(Some(buffer));
+            }
+        }
     }
 
     fn take_frame(&mut self) -> Result<Option<(FrameHeader, BytesMut)>, ApiError> {
@@ -126,6 +146,8 @@ fn create_error(cause: impl std::fmt::Display) -> ApiError {
 const READ_BYTES: usize = 16 * 1024;
 /// Room for a receipt and a few responses, so that a write usually takes one allocation.
 const SPARE_OUTPUT_BYTES: usize = 192;
+/// An incomplete frame of any length may occupy this much.
+const MAX_SPARE_BUFFER_BYTES: usize = 4096;
 const MAX_CONTROL_BYTES: usize = 125;
 
 #[cfg(test)]

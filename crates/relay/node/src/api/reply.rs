@@ -61,6 +61,13 @@ impl Reply {
         }
     }
 
+    /// Starts to load the memory that [`Self::send`] will need.
+    pub(crate) fn prefetch_destination(&self) {
+        if let Some(Destination::Request { session, .. }) = &self.0 {
+            vireo_state::prefetch_value(&**session);
+        }
+    }
+
     /// Delivers `result`.
     pub fn send(mut self, result: Result<AccountResponse, ApiError>) {
         if let Some(destination) = self.0.take() {

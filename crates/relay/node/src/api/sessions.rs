@@ -26,7 +26,7 @@ pub struct Sessions {
     pub(crate) metrics: Arc<ApiMetrics>,
 }
 
-type SessionMap = DashMap<AccountId, Vec<(DeviceId, Arc<Session>)>>;
+type SessionMap = DashMap<AccountId, Vec<(DeviceId, Arc<Session>)>, foldhash::fast::RandomState>;
 
 impl Sessions {
     /// Pushes a new entry to the account's subscribed sessions.

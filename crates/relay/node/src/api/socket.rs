@@ -84,11 +84,12 @@ impl Socket {
         self.session.cancel_wake_up();
         // Requests are read while a write is blocked.
         let mut input = self.handle_messages(context);
-        if input == InputState::Exhausted
-            && self.stream.read(&mut context.reader, self.reader.get_buffer())?
-        {
-            self.activity.record_arrival(now);
-            input = self.handle_messages(context);
+        if input == InputState::Exhausted {
+            if self.stream.read(&mut context.reader, self.reader.get_buffer())? {
+                self.activity.record_arrival(now);
+                input = self.handle_messages(context);
+            }
+            self.reader.release_buffer();
         }
         match input {
             InputState::LoggingIn => return Ok(Next::Wait(None)),

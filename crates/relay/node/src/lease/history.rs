@@ -28,8 +28,8 @@ pub(super) type ReceiptRequest = oneshot::Sender<Signed<Receipt>>;
 impl Lease {
     /// Returns a receipt for peers and devices to keep. It covers every output released so far.
     pub fn get_receipt(&self) -> Option<Signed<Receipt>> {
-        let receipt = self.0.durable_receipt.read();
-        let DurableReceipt { record, signed } = receipt.as_ref()?;
+        let receipt = self.0.durable_receipt.load();
+        let DurableReceipt { record, signed } = receipt.as_deref()?;
         self.is_valid().then(|| *signed.get_or_init(|| self.0.host.sign_receipt(*record)))
     }
 
@@ -65,7 +65,7 @@ impl Lease {
             }
             writer.commit(urgency).await?;
             self.record_commit_time();
-            let receipt = self.0.durable_receipt.read().as_ref().map(|last| last.record);
+            let receipt = self.0.durable_receipt.load().as_ref().map(|last| last.record);
             let receipt = self.0.host.sign_receipt(receipt.expect("the boot is durable"));
             if let Some(reply) = request {
                 // The caller may have timed out.
@@ -144,7 +144,7 @@ impl Lease {
                 if let Some(local_receipt) = local_receipt {
                     record.lock().store_value(&local_receipt);
                 }
-                *durable_receipt.write() = Some(receipt);
+                durable_receipt.store(Some(Arc::new(receipt)));
             }
         });
         Ok(())

@@ -12,6 +12,7 @@ use std::sync::atomic::Ordering::SeqCst;
 use std::sync::atomic::{AtomicBool, AtomicU64};
 use std::time::Duration;
 
+use arc_swap::ArcSwapOption;
 use parking_lot::{Mutex, RwLock};
 use tokio::sync::{Notify, mpsc, oneshot, watch};
 use tokio::time::timeout;
@@ -40,7 +41,7 @@ struct Shared {
     replica: Replica,
     holder: RwLock<LeaseHolder>,
     clock: Arc<LeaseClock>,
-    durable_receipt: Arc<RwLock<Option<DurableReceipt>>>,
+    durable_receipt: Arc<ArcSwapOption<DurableReceipt>>,
     record: Mutex<LeaseRecord>,
     /// Whether the next term continues the boot of the previous process.
     continues_boot: AtomicBool,
@@ -56,6 +57,8 @@ struct Shared {
     /// A receipt that the store lacks. It makes the lease invalid until a term has committed it, or
     /// until the store contains it, as that of a former leader soon does.
     pending_evidence: watch::Sender<Option<Receipt>>,
+    /// Written under the lock of `pending_evidence`, which all loops would share for each request.
+    has_pending_evidence: AtomicBool,
     /// The version of the descriptor in the directory, sent with each renewal.
     descriptor_version: watch::Sender<Option<u64>>,
     last_error: Mutex<Option<DirectoryError>>,
@@ -90,6 +93,7 @@ impl Lease {
             committed_at_ms: AtomicU64::new(0),
             receipt_requests: Mutex::new(None),
             pending_evidence: watch::Sender::new(None),
+            has_pending_evidence: AtomicBool::new(false),
             descriptor_version: watch::Sender::new(None),
             last_error: Mutex::new(None),
             takeovers: watch::Sender::default(),
@@ -138,7 +142,7 @@ impl Lease {
     pub fn is_valid(&self) -> bool {
         self.0.clock.has_lease(&self.0.host)
             && self.get_suspension().is_none()
-            && self.0.pending_evidence.borrow().is_none()
+            && !self.0.has_pending_evidence.load(SeqCst)
     }
 
     /// Makes the lease invalid until the next renewal.
@@ -280,13 +284,20 @@ impl Lease {
 
     /// Keeps earlier evidence instead, if there is any. The refused witness presents `evidence` again.
     fn add_evidence(&self, evidence: Receipt) {
-        self.0.pending_evidence.send_modify(|pending| _ = pending.get_or_insert(evidence));
+        self.update_evidence(|pending| pending.or(Some(evidence)));
         self.save_lease();
     }
 
     fn clear_pending_evidence(&self) {
-        self.0.pending_evidence.send_replace(None);
+        self.update_evidence(|_| None);
         self.0.extended.notify_waiters();
+    }
+
+    fn update_evidence(&self, update: impl FnOnce(Option<Receipt>) -> Option<Receipt>) {
+        self.0.pending_evidence.send_modify(|pending| {
+            *pending = update(*pending);
+            self.0.has_pending_evidence.store(pending.is_some(), SeqCst);
+        });
     }
 }
 

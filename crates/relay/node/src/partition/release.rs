@@ -12,6 +12,7 @@ use vireo_protocol::{Event, Timestamp};
 use super::Batch;
 use super::held_outputs::Reservation;
 use crate::Leader;
+use crate::api::Reply;
 use crate::event_loop::{Next, Stage, Task, TaskContext};
 use crate::latency::Phase;
 use crate::link::LastPeer;
@@ -84,6 +85,7 @@ fn discard_batch(leader: &Arc<Leader>, batch: Batch) {
 }
 
 pub(super) fn release_batch(leader: &Arc<Leader>, batch: Batch) {
+    batch.replies.iter().flatten().for_each(Reply::prefetch_destination);
     let (mut replies, mut admin_replies) =
         (batch.replies.into_iter(), batch.admin_replies.into_iter());
     let (sessions, metrics) = (&leader.relay.sessions, &leader.relay.metrics);

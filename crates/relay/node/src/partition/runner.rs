@@ -223,6 +223,11 @@ impl<R: Role> Runner<R> {
         inputs: &[Input],
         completions: Vec<TracedCompletion>,
     ) -> Vec<Option<Permit>> {
+        for (completion, _) in &completions {
+            if let Completion::Reply(_, reply) = completion {
+                reply.prefetch_destination();
+            }
+        }
         let store_reply = |(input, (completion, _)): (&Input, (Completion, _))| {
             match completion {
                 Completion::None => {}
