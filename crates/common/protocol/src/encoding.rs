@@ -116,6 +116,7 @@ macro_rules! define_byte_array {
         impl std::hash::Hash for $name {
             #[inline]
             fn hash<H: std::hash::Hasher>(&self, hasher: &mut H) {
+                const { assert!($length % 16 == 0) };
                 for word in self.0.as_chunks().0 {
                     hasher.write_u128(u128::from_le_bytes(*word));
                 }
