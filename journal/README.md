@@ -18,6 +18,7 @@ time; [docs/](../docs/) describes the current one.
 ## Testing and measurement
 
 - [Fault injection on real processes](fault-injection.md)
+- [The independent history check](history-check.md)
 - [The load driver](load-driver.md)
 - [CI as a graph of steps](parallel-ci.md)
 - [Simulation and model checking](simulation.md)
