@@ -150,7 +150,9 @@ impl MirrorSource {
             let register = self.writer_records.register_file.get_register()?;
             let descriptors = self.options.descriptors.list_descriptors();
             // A witness that reaches the directory knows each decision that preceded the mirror's reboot.
-            if !self.confirm_segment(descriptors, register.epoch, |_| true).await {
+            let is_informed =
+                |report: &SnapshotReport| !report.reaches_directory || report.snapshot.is_some();
+            if !self.confirm_segment(descriptors, register.epoch, is_informed).await {
                 continue;
             }
             let synced_index =

@@ -10,13 +10,30 @@ use futures_util::future::join_all;
 use parking_lot::Mutex;
 use serde::Deserialize;
 use tokio::sync::{RwLock, RwLockReadGuard};
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep};
 use vireo_cluster::{Cluster, Node};
 use vireo_protocol::mirror::MirrorKind;
 
 use crate::workload::{Fault, Workload};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(250);
+const IMAGE_TIMEOUT: Duration = Duration::from_mins(10);
+
+/// Waits until each relay with standalone mirrors has an image on its image mirror.
+pub async fn wait_for_images(cluster: &Cluster) -> Result<()> {
+    for relay in cluster.relays().iter().filter(|relay| !relay.standalone_mirrors.is_empty()) {
+        let (node, deadline) = (&relay.nodes[0], Instant::now() + IMAGE_TIMEOUT);
+        while node.fetch_metrics().await?.sum("vireo_mirror_image_ready") == 0.0 {
+            ensure!(
+                Instant::now() < deadline,
+                "{} has no image after {IMAGE_TIMEOUT:?}; its store must exceed mirror.large_store_mib",
+                node.name
+            );
+            sleep(POLL_INTERVAL).await;
+        }
+    }
+    Ok(())
+}
 
 /// The mirrors of all relays of a run.
 pub struct MirrorTracker<'a> {

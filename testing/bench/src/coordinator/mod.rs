@@ -230,6 +230,10 @@ impl Coordinator<'_> {
         self.run_step("preload", &()).await?;
         self.wait_for_empty_outboxes().await?;
         cluster.wait_until_mirrored().await?;
+        if self.workload.relays.standalone_image_mirror {
+            self.log_phase("waiting for the first images");
+            mirrors::wait_for_images(cluster).await?;
+        }
         self.log_phase("connecting devices");
         self.run_step("connection", &()).await?;
         self.log_phase("synchronizing clocks");

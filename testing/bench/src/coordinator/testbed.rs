@@ -70,7 +70,9 @@ pub async fn start_testbed(
         if get_relay_value(&workload.relays.core_limits, index)
             >= workload.relays.standalone_mirror_core_count.or(Some(STANDALONE_MIRROR_CORE_COUNT))
         {
-            relay.mirror_host_indices = vec![0; workload.get_mirror_count(index)];
+            let image_mirror_count = usize::from(workload.relays.standalone_image_mirror);
+            relay.mirror_host_indices =
+                vec![0; workload.get_mirror_count(index) + image_mirror_count];
         }
     }
     let limits = workload.get_relay_shares().into_iter().enumerate().map(|(index, load_weight)| {

@@ -60,6 +60,8 @@ pub struct Relays {
     pub replica_counts: Vec<usize>,
     pub standalone_mirror_core_count: Option<usize>,
     #[serde(default)]
+    pub standalone_image_mirror: bool,
+    #[serde(default)]
     pub config: toml::Table,
 }
 
