@@ -204,12 +204,16 @@ impl ImageDownload {
 
     fn copy_pages(&self, files: &PartialFiles, queue: &PageQueue) -> Result<(), StoreError> {
         let (mut fetcher, mut failure_count) = (Fetcher::new(self, files)?, 0);
-        let mut saved_at = Instant::now();
+        let (start_time, mut saved_at) = (Instant::now(), Instant::now());
         let mut pacer = self.source.options.database.create_pacer();
         while let Some(batch) = queue.take_batch(files) {
-            if !fetcher
-                .try_batch(&batch, &mut failure_count, || pacer.pause_if_due(|| BACKGROUND_LAG))?
-            {
+            let pause = || {
+                pacer.pause_if_due(|| BACKGROUND_LAG);
+                if start_time.elapsed() < BACKLOG_DURATION {
+                    pacer.yield_if_saturated();
+                }
+            };
+            if !fetcher.try_batch(&batch, &mut failure_count, pause)? {
                 queue.0.lock().extend(batch);
                 std::thread::sleep(RETRY_BACKOFF.compute_delay(failure_count));
             } else if let Some(range) = batch.last() {
@@ -358,6 +362,8 @@ const DEMAND_THREAD_COUNT: usize = 3;
 const BACKGROUND_THREAD_COUNT: usize = 2;
 /// The background copy pauses half as long as a compaction, because most data has one copy until it ends.
 const BACKGROUND_LAG: f64 = 0.5;
+/// For this long, the backlog of the outage has precedence over the copy. Compactions need its pages later.
+const BACKLOG_DURATION: Duration = Duration::from_secs(30);
 /// 8 MiB, so that a thread reads 200 MB/s from a mirror that is 30 ms away.
 const BATCH_PAGE_COUNT: u64 = 1024;
 const MAX_REQUEST_COUNT: usize = 64;

@@ -18,6 +18,11 @@ const MIN_PAUSE_FACTOR: u32 = 2;
 const SLICE_DURATION: Duration = Duration::from_millis(1);
 /// A store without a commit for this long has no request that a pause would help.
 const IDLE_TIMEOUT: Duration = Duration::from_millis(50);
+/// The part of its cores above which a process has requests that wait for one.
+const SATURATED_SHARE: f64 = 0.85;
+const USAGE_INTERVAL: Duration = Duration::from_millis(25);
+/// Work that yields to a saturated process still runs in one of this many intervals.
+const MAX_YIELDED_INTERVAL_COUNT: u32 = 20;
 /// Rows between two readings of the clock. A row takes 0.1 to 3 µs.
 const ROWS_PER_CHECK: u32 = 256;
 
@@ -39,6 +44,8 @@ pub struct Pacer {
     /// The thread's CPU time at the end of the last pause.
     cpu_time: Duration,
     row_count: u32,
+    /// The start of the interval in which the process's usage is measured, and its CPU time then.
+    usage_start: (Instant, Duration),
 }
 
 impl CpuBudget {
@@ -52,10 +59,15 @@ impl CpuBudget {
         self.times.lock().last_commit_at = Some(Instant::now());
     }
 
+    /// Returns whether writers commit in a process that has used `core_usage` cores until `now`.
+    fn is_saturated(&self, now: Instant, core_usage: f64) -> bool {
+        core_usage >= SATURATED_SHARE * self.core_count && !self.times.lock().is_idle(now)
+    }
+
     /// Returns for how long to pause after `cpu_time` of work that has ended at `now`.
     fn charge_work(&self, now: Instant, cpu_time: Duration, lag: f64) -> Duration {
         let mut times = self.times.lock();
-        if times.last_commit_at.is_none_or(|time| now - time >= IDLE_TIMEOUT) {
+        if times.is_idle(now) {
             return Duration::ZERO;
         }
         let weight = 1.0 - lag.clamp(0.0, 1.0);
@@ -69,9 +81,33 @@ impl CpuBudget {
     }
 }
 
+impl Times {
+    fn is_idle(&self, now: Instant) -> bool {
+        self.last_commit_at.is_none_or(|time| now - time >= IDLE_TIMEOUT)
+    }
+}
+
 impl Pacer {
     pub(crate) fn new(budget: Arc<CpuBudget>) -> Self {
-        Self { budget, cpu_time: read_thread_cpu_time(), row_count: 0 }
+        let usage_start = (Instant::now(), read_cpu_time(ClockId::ProcessCPUTime));
+        Self { budget, cpu_time: read_thread_cpu_time(), row_count: 0, usage_start }
+    }
+
+    /// Pauses while the process has no idle core, for work that no commit will wait for soon.
+    pub fn yield_if_saturated(&mut self) {
+        for _ in 0..MAX_YIELDED_INTERVAL_COUNT {
+            let (now, (start_time, start_cpu_time)) = (Instant::now(), self.usage_start);
+            if now - start_time < USAGE_INTERVAL {
+                return;
+            }
+            self.usage_start = (now, read_cpu_time(ClockId::ProcessCPUTime));
+            let cpu_time = self.usage_start.1.saturating_sub(start_cpu_time);
+            if !self.budget.is_saturated(now, cpu_time.div_duration_f64(now - start_time)) {
+                return;
+            }
+            std::thread::sleep(USAGE_INTERVAL);
+        }
+        self.usage_start = (Instant::now(), read_cpu_time(ClockId::ProcessCPUTime));
     }
 
     /// Pauses for the work since the last pause. `get_lag` returns how far the work is behind: from 0,
@@ -95,7 +131,11 @@ impl Pacer {
 }
 
 pub(crate) fn read_thread_cpu_time() -> Duration {
-    Duration::try_from(clock_gettime(ClockId::ThreadCPUTime)).unwrap_or_default()
+    read_cpu_time(ClockId::ThreadCPUTime)
+}
+
+fn read_cpu_time(clock: ClockId) -> Duration {
+    Duration::try_from(clock_gettime(clock)).unwrap_or_default()
 }
 
 #[cfg(test)]
@@ -118,6 +158,15 @@ mod tests {
                 budget.charge_work(now, SLICE_DURATION, lags[index]) + SLICE_DURATION;
             slice_counts[index] += 1;
         }
+    }
+
+    #[test]
+    fn only_a_process_that_commits_without_an_idle_core_is_saturated() {
+        let budget = CpuBudget { core_count: 2.0, ..CpuBudget::new() };
+        let now = Instant::now();
+        assert!(!budget.is_saturated(now, 2.0));
+        budget.times.lock().last_commit_at = Some(now);
+        assert_eq!([1.6, 1.8].map(|usage| budget.is_saturated(now, usage)), [false, true]);
     }
 
     #[test]
