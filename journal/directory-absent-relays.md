@@ -56,6 +56,15 @@ The last two rows also passed 200 seeds each of the repair and takeover simulati
 **Not built.** The directory cannot give the source a higher rank, because only the account signs routes. The evidence must instead be stored with the copies, so that it outlasts a restore: the source records the generation in which a repair has ended its fence,
 the destination records the epoch of its release, and reports carry both. A route whose release precedes that generation then loses in every repair, and the directory's answer names the account to archive. That changes the account's entry and `RestoreRoutes`.
 
+**Two more designs, on paper.** The root cause is that R's own disk has an unconfirmed commit that the exporter's copy lacks.
+
+| Design | Why it was not built |
+|---|---|
+| A start that ends such a takeover restores the store to the exporter's base | A checkpoint may contain the commit, so it needs a whole restore. The loss remains if the mirror's copy is gone by then. If R had changed mirrors in the lost history, the restore would delete confirmed commits, and nothing on its disk reliably shows that. |
+| Activate in two commits. The first records the committed route, which an exporter reports, and the second follows its confirmation | This removes the cause. But it adds a commit and a mirror's round trip to the fence of every move. R must report the first commit only until it restarts, and an exporter only if no later boot follows it. |
+
+The loss needs R to vanish within the milliseconds of one commit, a restore of the whole directory to before the move, a takeover during that repair, and R's return. The second design is the one to build.
+
 ## Two first routes
 
 While decisions may be lost, the directory cannot know that a key has no route at a missing relay. The library signs one first route for each key, but HTTP clients and ae6e30d sign one for each relay that they try.

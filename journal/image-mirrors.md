@@ -81,9 +81,26 @@ reserved room for the whole store, so it counted as full, and left after 5 s. Th
 **The images' bytes were not cut.** Relay 2 sent 1,830 bytes of images for each exchange. Its store grew by about 950, which no schedule avoids; the rest is output of compactions and rows that were soon deleted. Twice the interval would save
 about a sixth (estimated), and double the pause after a lost mirror disk. The smaller relays' figures, up to 1.2 times their commits, include their first image.
 
+## The backlog after a restore
+
+`failures_at_peak.toml` failed at `5b4e586d`: the restore took 1.2 s, but 99% resumed 13.8 s after the failure (1.5% CPU steal, 19% in the worst second). The relay's two cores were saturated until the backlog had drained.
+In a profile of its first 4 s, on a shared machine, the event loops had 40% of the samples, handshakes and loads 19%, the background copy 19%, and the fetches on demand 5%.
+
+For its first 30 s, the copy now pauses while the process uses over 85% of its cores. It is not longer, because level 0 cannot be merged without the copy. The idle scheduling class was rejected: the copy holds locks that reads need,
+and other processes could starve it.
+
+The next run passed with 8.5 s, and the copy took 19 s instead of 21. **The change's own gain is not isolated**: that host had 0.1% steal, the build had other changes, and a plain kill also took 4.8 s instead of 6.1.
+
+**10 GB.** `lost_large_disk.toml` failed with 13.8 s, at 18% steal. The relay served 2.7 s after its restart, having read 465 MB, against 139 MB in the smaller run. Devices then needed 3.3 s to return, because their backoff
+had doubled once more, and the backlog took 6.7 s. Shorter logs between images would cut the first two, and add to the images' bytes.
+
+Two earlier runs at 10 GB shared a volume of 79 GB, so that no mirror had room for an image, which needs three times the store. They show what happens without one: the restore took 44 s, and a lost mirror paused saves for 82 s.
+Both workloads now give the relay a standalone image mirror, and wait for its first image.
+
 ## A takeover
 
 It still reads a whole copy, now the newest image and a short log, before it moves an account. Serving from a stranger's files needs decoders of our own for indexes and filters.
+It would also gain little. An exporter serves no device, and sends every byte to a destination anyway. A whole restore of 10 GB took 44 s, while the export of its 35,000 accounts takes 18 to 1,750 s (computed), after a default delay of 6 hours.
 
 The export of 82 accounts that seemed to take 18.5 s ([remaining losses](remaining-losses.md)) included the scenario's `takeover_delay` of 12 s. In a repetition with 17.9 s, the export took 3.6 s: 0.3 s for the restore, and the rest at
 about the minimum rate of 20 accounts a second, to which a busy exporter falls.
