@@ -125,6 +125,7 @@ time; [docs/](../docs/) describes the current one.
 - [Damage in the core](damage.md)
 - [Fewer row reads for each message](decoded-accounts.md)
 - [Device connections](device-connections.md)
+- [The packets of devices](device-packets.md)
 - [An event loop for each partition](event-loop.md)
 - [Accounts take turns in deliveries](fair-deliveries.md)
 - [A congested link](link-congestion.md)

@@ -24,6 +24,25 @@ is told when its turn comes.
 A key's timestamp is the device's claim, so an age counts from the device's first refusal at the earliest. `queue/burst_tests.rs` runs such devices against
 the real queue at twice its capacity: p50 / p99 are 9.9 / 20.8 s, and 7.9 / 33.8 s without the minimum age.
 
+## The bounds of the queues
+
+By reading, each channel, queue and spawned task of the client API, the peer links, the drain and the transport has a bound:
+
+| Queue | Bound |
+|---|---|
+| Connections, waiting handshakes and their tasks | The connection limit |
+| A session's requests, their tasks and its output | 2 MiB reserved, and 6 MiB of output |
+| A peer's frames and the tasks that answer them | Each holds a permit, and the link is not read above its limit |
+| A link's send queue | 8 MiB, 64 bulk frames and 128 chunks of attachments |
+| Durable batches, whose channel has no limit | The writer's congestion limit, and 16 MiB of held outputs |
+| Cold reads | 1,024 parked inputs |
+| Wake-ups; chunks of attachments; checks of ephemeral messages | 100,000; 1,024; 16 for each recipient |
+| A drain's candidates and offers | Two pages; 4,096 moves |
+| Directory queries for claim delays and reachability | One for each peer; one |
+
+Two channels of the library have no limit of their own. A session's commands are bounded by its callers. A browser's WebSocket cannot be paused, so the frames that a slow page has not read
+are bounded only by what its home sends: an honest one sends at most the timeline's quota. That is not fixed.
+
 ## Refused messages in a timeline
 
 An overloaded run with a delivery window of 30 s reported seven refused messages that were in a timeline. Of the final refusals, only
@@ -42,6 +61,16 @@ A one-core relay with 5,000 sending devices keeps up with 15,000 messages/s, and
 
 Goodput exceeds the capacity because a device with a backlog sends several submits in one packet. The dips are not caused by the overload: offered 13,000 to 15,000/s, the same relay saved 11,000/s for 3 s.
 They are probably checkpoints and compactions, which had up to 16% of the core in a profile.
+
+At `0678cc88`, 46,000/s for 20 s, two runs side by side. The capacity of 15,000/s was not measured again.
+
+| | Mean | Lowest second | Lowest 3 s | Lowest 5 s | p99 in the 10 s after | Peak MiB |
+|---|---|---|---|---|---|---|
+| Default | 18,150 | 11,573 (77%) | 13,368 (89%) | 14,327 (96%) | 21 to 24 ms | 578 |
+| The threads of checkpoints and compactions at nice 10 | 16,478 | 4,726 | 12,355 | 12,690 | 19 to 23 ms | 576 |
+
+A lower priority made it worse, as [`SCHED_IDLE` had](storage-pacing.md). On one core that work takes 15% while it is paced and half once it is behind, and a saturated relay has no idle time to give it.
+A floor of 90% in each second would need it spread evenly over all seconds, which its pacing by lag does not do.
 
 ## Faults in a burst
 

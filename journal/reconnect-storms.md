@@ -73,3 +73,19 @@ batch verification, which should save about 4%; that gain was not measured by it
 
 The changes cannot explain that difference. In the second run, and probably the first, the relay's core also served the machine's disk interrupts, which took 19% of it, and the third host compiled a fifth faster.
 Near saturation that matters twice: the slower relay refused 27,000 submits, and the faster one 2. The last two runs were shortened to 50 s, after the criterion's interval.
+
+## With fewer packets (`0678cc88`)
+
+Release builds on a 32-core machine, with two or three other runs on other cores and the same disk. No relay had the core of the disk's interrupts. The rate is that of `vireo_api_handshakes_total`, from the first to the last of 16,000.
+
+| Messages/s each way | Logins a second | Until 99% had resumed | Verdict |
+|---|---|---|---|
+| 2,000 | 2,251; 2,132 | 9.6; 10.7 s | Both whole runs pass, with a p99 of 15 and 17 ms |
+| 1,000, shortened to 45 s | 2,748; 2,183 | 8.1; 9.2 s | The criterion holds, but the driver lagged by 16 and 22 ms, where 10 are valid |
+
+So the target of 2,500 beside 2,000 messages/s was met in one run of two. The slower one had two further interruptions of 3 s, whose cause was not examined. The gain of [fewer packets](device-packets.md) in CPU time is below that spread.
+
+What stands in the way, from a profile of the previous build over the 12 s after the restart, with messages: X25519 and the certificate's signature 22%, the kernel 33%, allocation and copying 14%, the rest of TLS 5%,
+the store 5%, the login's signature 3% and HTTP 2%. The allocation is probably the first use of the restarted process's memory. No part that Vireo can remove is as large as the spread.
+The driver's devices share eight tickets, so nearly all of these handshakes are full ones; devices with their own process resume, which would save the signature, about 5%.
+Tickets for each session were not built, because they would change only the benchmark.
