@@ -7,7 +7,7 @@ use std::{
 };
 
 use serde::{Serialize, de::DeserializeOwned};
-use vireo_client::{LinkCode, session::RelayUrl};
+use vireo_client::{ConversationId, GroupId, LinkCode, MessageId, session::RelayUrl};
 use vireo_protocol::*;
 
 libfuzzer_sys::fuzz_target!(|text: &str| {
@@ -16,6 +16,9 @@ libfuzzer_sys::fuzz_target!(|text: &str| {
     check_text::<attachment::AttachmentId>(text);
     check_text::<RelayUrl>(text);
     check_text::<LinkCode>(text);
+    check_text::<GroupId>(text);
+    check_text::<MessageId>(text);
+    check_text::<ConversationId>(text);
     check_text::<Address>(text);
     check_text::<AddressLink>(text);
     check_text::<Domain>(text);

@@ -76,6 +76,8 @@ async fn deletion_keeps_the_messages_sent_after_the_entry_whether_or_not_it_was_
     // An upper bound of the error in the client's reading of the home's clock.
     let clock_error = started_at.elapsed() + Duration::from_millis(5);
     for (received, sent, is_read) in [("1", "2", true), ("3", "4", false), ("5", "6", false)] {
+        // Otherwise the order of the keys depends on the error in Bob's reading of the clock.
+        bob.synchronize().await.unwrap();
         send_text(&bob, alice.account(), received).await;
         if is_read {
             alice.synchronize().await.unwrap();

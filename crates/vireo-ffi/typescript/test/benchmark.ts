@@ -1,7 +1,12 @@
 /** Prints the figures of docs/performance/operations.md. Set `VIREO_BINARY` to a release build. */
 
 import assert from "node:assert/strict";
-import { Testbed } from "./support.js";
+import { spawn } from "node:child_process";
+import { once } from "node:events";
+import { writeFileSync } from "node:fs";
+import { join } from "node:path";
+import { createInterface } from "node:readline";
+import { CHROMIUM_PATH, Testbed } from "./support.js";
 
 const MESSAGE_COUNT = 10_000;
 
@@ -10,6 +15,20 @@ async function printDuration<T>(name: string, operation: () => Promise<T>): Prom
   const result = await operation();
   console.log(`${name}: ${Math.round(performance.now() - startedAt)} ms`);
   return result;
+}
+
+/** Runs without Playwright, to which the browser would copy every WebSocket frame. */
+async function printTransferTimes({ directory, webUrl }: Testbed): Promise<void> {
+  writeFileSync(join(import.meta.dirname, "transfers.html"), '<script type="module" src="transfer-page.js"></script>');
+  const options = ["--headless", "--no-sandbox", "--enable-logging=stderr", `--user-data-dir=${directory}/transfers`];
+  const child = spawn(CHROMIUM_PATH, [...options, `${webUrl}/test/transfers.html`], { stdio: "pipe" });
+  const exit = once(child, "exit");
+  for await (const line of createInterface(child.stderr)) {
+    const text = line.match(/CONSOLE.*?\] "(.*)", source/)?.[1];
+    if (text === "end") child.kill();
+    else if (text) console.log(text);
+  }
+  await exit;
 }
 
 const testbed = new Testbed();
@@ -47,35 +66,9 @@ try {
       await client.readConversation(peer);
     }, peer),
   );
-  for (const megabyteCount of [5, 200]) {
-    const blob = await tab.evaluateHandle((length) => new Blob([new Uint8Array(length).fill(1)]), megabyteCount * 1e6);
-    const attachment = await printDuration(`upload ${megabyteCount} MB`, () =>
-      blob.evaluate((blob) => client.uploadAttachment(blob, "file")),
-    );
-    const length = await printDuration(`download ${megabyteCount} MB`, () =>
-      tab.evaluate(async (attachment) => (await client.downloadAttachment(attachment)).size, attachment),
-    );
-    assert.equal(length, megabyteCount * 1e6);
-    await tab.evaluate((id) => client.deleteAttachment(id), attachment.id);
-  }
-  const latencies = await tab.evaluate(async (peer) => {
-    const latencies = [];
-    let isUploading = true;
-    const upload = client.uploadAttachment(new Blob([new Uint8Array(50e6)]), "file").finally(() => {
-      isUploading = false;
-    });
-    while (isUploading) {
-      const startedAt = performance.now();
-      await client.send(peer, "text");
-      latencies.push(Math.round(performance.now() - startedAt));
-    }
-    await upload;
-    return latencies.sort((left, right) => left - right);
-  }, peer);
-  console.log(
-    `a message during an upload: median ${latencies[latencies.length >> 1]} ms, worst ${latencies.at(-1)} ms`,
-  );
   await printDuration("move", () => tab.evaluate((url) => client.moveTo(url), otherRelay.url));
+  await browser.close();
+  await printTransferTimes(testbed);
 } finally {
   await testbed.stop();
 }

@@ -22,8 +22,9 @@ declare global {
 
 export const TIMEOUT_MS = 120_000;
 const BINARY = process.env.VIREO_BINARY ?? join(import.meta.dirname, "../../../../../target/debug/vireo");
+export const CHROMIUM_PATH = process.env.CHROMIUM ?? execFileSync("which", ["chromium"], { encoding: "utf8" }).trim();
 const CHROMIUM_OPTIONS = {
-  executablePath: process.env.CHROMIUM ?? execFileSync("which", ["chromium"], { encoding: "utf8" }).trim(),
+  executablePath: CHROMIUM_PATH,
   // For the test of TLS.
   ignoreHTTPSErrors: true,
 };
