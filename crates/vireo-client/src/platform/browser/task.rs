@@ -29,9 +29,9 @@ pub fn spawn_blocking<T: 'static>(operation: impl FnOnce() -> T + 'static) -> Jo
     spawn(yield_to_event_loop().map(|_| operation()))
 }
 
-/// Like [`spawn_blocking`], for a `future` that may block.
+/// Starts `future`, which may block briefly between its suspensions.
 pub fn spawn_blocking_future<F: Future + 'static>(future: F) -> JoinHandle<F::Output> {
-    spawn(yield_to_event_loop().then(|_| future))
+    spawn(future)
 }
 
 /// A future of a task's output, which fails if the task was aborted.
