@@ -111,3 +111,18 @@ quieter machine had a p99 of 50 ms.
 After a partition, the last 1% of the deliveries still take over 2 s. A device that only receives has no submit to stall, and
 waits for the end of the term. After the election, the time goes to 7,000 handshakes and logins. A standby connection to each follower would avoid the handshakes,
 at three times the connections; it was not built. The one move of 3.4 s during a directory failover did not recur, and its cause is unknown.
+
+## Elections on slow disks
+
+Tests on an overloaded machine had a directory without a leader for 30 s. Pausing its nodes at random, in 660 starts, did not reproduce that; delaying every sync did.
+An election saves four votes in turn, each with two syncs, and openraft's timers run meanwhile. A node now refuses pre-votes during its own save of a vote, and for a multiple of that time,
+until a leader has a quorum. A refused pre-vote changes no state, so no safety rule is affected. Runs in which a three-node relay delivered again within 90 s of losing its leader:
+
+| Delay of each sync | No refusal | 3 times the save | 10 times (chosen) |
+|---|---|---|---|
+| 100 to 170 ms | 1 of 1 | not run | 5 of 5, in 5 to 7 s |
+| 200 to 500 ms | 0 of 2 | 5 of 6, in up to 69 s | 11 of 11, in 8 to 11 s |
+| 800 ms | 0 of 1 | 0 of 2 | not run |
+
+The times are those of the whole test. Three times was too short: a new leader's lease ends during its own save, and openraft then suppresses its heartbeats for 1.2 s.
+Above 600 ms, a save outlasts the vote request's timeout of 1.2 s, and only a longer `election_timeout` helps.

@@ -185,6 +185,17 @@ async fn saved_message_survives_a_total_power_loss_that_destroys_the_disk_of_the
 }
 
 #[tokio::test]
+async fn leader_is_elected_although_saving_a_vote_takes_longer_than_the_election_timeout() {
+    let (federation, [account, _]) = start_replicated_relay().await;
+    let leader = find_leader(&federation.get_relay(0).nodes).await.unwrap();
+    let slow_disk = Fault::SlowDisk { sync_delay: Duration::from_millis(250) };
+    let _slow_disk = federation.inject_relay_fault(slow_disk, 0).await;
+    leader.kill().await.unwrap();
+    account.deliver_text(account.id, "after the election").await;
+    assert_eq!(account.read_texts().await, ["after the election"]);
+}
+
+#[tokio::test]
 async fn old_disk_and_lagging_node_serve_nothing_until_the_current_node_returns() {
     let (federation, [account, sender]) = start_replicated_relay().await;
     let relay = federation.get_relay(0);

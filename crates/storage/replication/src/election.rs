@@ -4,6 +4,7 @@
 //! stopped sending. A pre-vote changes no state, and is refused while the lease holds elsewhere.
 
 mod impairment;
+mod vote_delay;
 
 use std::convert::Infallible;
 use std::time::Duration;
@@ -11,6 +12,7 @@ use std::time::Duration;
 use tokio::time::{Instant, sleep, sleep_until};
 
 pub(crate) use self::impairment::{Impairment, resign_while_impaired};
+pub(crate) use self::vote_delay::VoteDelay;
 use crate::ReplicationError;
 use crate::running::RunningNode;
 

@@ -25,6 +25,7 @@ use self::progress_record::ProgressRecord;
 pub(crate) use self::replay::read_unapplied_entries;
 use self::replay::replay_log;
 use self::writer::{Command, LogWriter, MAX_MERGED_COMMANDS, Operation, Record};
+use crate::election::VoteDelay;
 use crate::types::{Entry, LogId, Membership, NodeKey, Types, Vote};
 
 /// The file whose presence makes a data directory a member of a group.
@@ -68,6 +69,7 @@ impl NodeState {
 #[derive(Clone)]
 pub(crate) struct RaftLog {
     pub progress_record: Arc<ProgressRecord>,
+    pub vote_delay: Arc<VoteDelay>,
     index: Arc<Mutex<LogIndex>>,
     vote: Arc<Mutex<Option<Vote>>>,
     directory: PathBuf,
@@ -103,6 +105,7 @@ impl RaftLog {
         tokio::task::spawn_blocking(move || writer.run_commands(receiver));
         Ok(Self {
             progress_record,
+            vote_delay: Default::default(),
             index,
             vote,
             directory,
@@ -249,7 +252,7 @@ impl RaftLogStorage<Types> for RaftLog {
 
     async fn save_vote(&mut self, vote: &Vote) -> io::Result<()> {
         *self.vote.lock() = Some(*vote);
-        self.run_operation(Operation::SaveVote(*vote)).await
+        self.vote_delay.measure_save(self.run_operation(Operation::SaveVote(*vote))).await
     }
 
     async fn append<I>(&mut self, entries: I, callback: IOFlushed<Types>) -> io::Result<()>

@@ -175,6 +175,9 @@ impl Handler {
             {
                 return Err("the candidate's log is behind this node's recovery bound".into());
             }
+            RaftRequest::PreVote(_) if !running.log.vote_delay.allows_pre_vote() => {
+                return Err("an election is in progress".into());
+            }
             RaftRequest::PreVote(request) => Response::Vote(raft.pre_vote(request).await?),
             RaftRequest::Vote(request) => Response::Vote(raft.vote(request).await?),
             RaftRequest::TransferLeader(_) if !raft.runtime_config().is_elect_enabled() => {
@@ -221,6 +224,9 @@ async fn append_entries(running: &RunningNode, append: Append) -> Result<Respons
     if result.is_ok() {
         *running.quorum_confirmed_at.lock() = has_quorum.then(Instant::now);
         *running.last_append_time.lock() = Instant::now();
+        if has_quorum {
+            running.log.vote_delay.cancel();
+        }
     }
     Ok(Response::Append(result.map_err(Into::into)))
 }
