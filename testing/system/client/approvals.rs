@@ -153,12 +153,16 @@ async fn assert_foreign_approval_is_reported(repetition: Repetition) {
     if repetition == Repetition::KilledBeforeSealing {
         let sql = "CREATE TRIGGER fail BEFORE INSERT ON outbox WHEN new.job IS NULL
                    BEGIN SELECT raise(ABORT, 'killed'); END";
+        let is_link = |kind: &EntryKind| matches!(kind, EntryKind::DeviceLinked { .. });
+        let count_links = async || read_entries(&tablet).await.into_iter().filter(is_link).count();
+        let link_count = count_links().await;
         federation.edit_profile("phone", sql);
         let error = apply_timeout(phone.approve_link(&code, false)).await.unwrap_err();
         assert!(error.to_string().contains("killed"), "{error}");
         federation.edit_profile("phone", "DROP TRIGGER fail");
         // Its first pass of maintenance seals the stored approval.
-        federation.open_client("phone").await.close().await.unwrap();
+        let _next_process = federation.open_client("phone").await;
+        wait_until(async || count_links().await > link_count).await;
     } else if repetition == Repetition::Complete {
         drop(apply_timeout(phone.approve_link(&code, false)).await);
     }
