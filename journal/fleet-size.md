@@ -113,3 +113,51 @@ A network with an ordinary packet rate would remove much of that, and has not be
 
 **Question.** A machine's tunnel carries about 70,000 packets/s in both directions together. How many of them does the nominal load take, for which connections, and do the changes below leave enough for a failover?
 One cell with its 71 peers and 14,000 devices could not be measured on the shared machine: its setup alone took 440 s. So six machines come first, and 24 only for what depends on the number of links.
+
+| Change | Why | Its own gain |
+|---|---|---|
+| With 12 active links, `Delivered` and `Credit` wait for the next delivery, and a busy link is pinged once a second | At 15 messages/s each way, every frame had a packet | **Not measured.** With 17 links, a machine now sends 0.8 data packets on links for each exchange. Estimated for 71: 1.1 instead of 2.2 |
+| A busy Raft leader omits the requests that only announce a commit | openraft sends one after each group | **Not measured.** A machine still sends 2,400 Raft data packets a second |
+| A node that stops being a follower closes its watches at 300 a second, and the controller waits for that before it deletes the node | Each removed node sent 7,000 devices to the other followers within a second | In run B, the addition's nine moves of nodes delayed nothing by over 1.5 s outside its three transfers |
+| A login's acknowledgements share packets | A machine accepts 400 connections a second | 40,500 packets/s in run A and 34,500 in run B, on other hosts |
+| Not built: `TCP_QUICKACK` off before each read of a link | | On loopback, 0.54 instead of 0.68 bare acknowledgements for each data packet at 15 a second, and no gain at 60 |
+
+Both runs had 6 machines, 18 cells, 250,000 connected devices and 18,750 messages/s, which is the required load for each machine. They had only 625,000 accounts, a sixth of that load, to shorten the setup.
+Their release builds lacked link-time optimization. Run A has the first three changes, and run B (`d7d55430`) all four. Neither violated an invariant, in 7.7 and 4.1 million messages.
+Run A's verdict is `invalid`, because its driver lagged by 12 ms; its shards were also near their limit of open files.
+
+| | Run A | Run B | Required | Limit |
+|---|---|---|---|---|
+| Steal on the fleet's machines: median; worst | 10%; 41% | 5%; 7% | | |
+| Steady p50; p99, seconds 10 to 20 | 75 to 222 ms; 671 ms | 30 ms; 119 ms | p99 100 ms | 8 ms |
+| The same in the quietest 8 s | | 22 ms; 69 to 122 ms | | |
+| Twofold burst | p90 0.54 s (14 s) | p90 0.28 s, p99 0.74 s (30 s) | Carried | |
+| Addition, with three transfers: longest delay | 6.3 s | 5.4 s | 5 s | 2.3 s: 14,000 logins of 19 packets, at 115,000 spare packets/s |
+| Removal, with two or three transfers | 17.3 s | 12.8 s | 5 s | 7.6 s on a slow machine, with 35,000 spare |
+| A machine is cut off: p99 of all in the worst second; longest delay | 14.6 s; 19.9 s | 13.1 s; 17.8 s | 99% of its own in 5 s | Those, plus an election of 2 s |
+| p99 among three other cells, before and after | | 266 ms, 824 ms | Unchanged | |
+
+Run A went on to higher rates while its returned machine led no cell. On the other five, p90 was 0.63 s at 2.5 times the load, 1.3 s at three times and 4.2 s at four times, of which they saved 99%.
+Unlike on 24 machines before, the delay returned to normal within 20 s of each change of leader. But the 24 had more links and other hosts, so this does not show that their lasting congestion is gone.
+
+| One machine in run B, packets/s | In | Out | At twice the load, in and out |
+|---|---|---|---|
+| Devices and the directory | 12,300 | 10,100 | 38,300 |
+| Peer links | 3,300 | 3,300 | 11,000 |
+| Raft | 2,700 | 2,700 | 5,300 |
+| Share of the tunnel's thread that is busy | 56 to 67% | | 66 to 79% |
+
+The nodes used 46% of the cores, the tunnel and other processes 10%, interrupts 4%, steal 5% and the disk 2%; 35% was idle. In one cell a commit took 7 ms at p50 and 54 to 62 ms at p99, and its queues and handlers 0.3 ms at p50.
+
+**The run on 24 machines failed in its setup.** Each of its 72 shards needed 28,000 connections, and the machines allow a process 20,000 open files. The driver waited without an error, and no budget remained for another attempt.
+So the growth, and the gain of the deferred verdicts with 71 links, are unmeasured.
+
+### What stands in the way
+
+| Figure | Cause | Measurement | The next design |
+|---|---|---|---|
+| Addition and removal | All 14,000 devices of a cell log in at once, for about 19 packets each | An empty machine admitted 3,300 a second, and the longest delays were 3.9 to 5.4 s. A loaded, slow one admitted 1,900 at 60,000 to 108,000 packets/s. It retransmitted nothing, so its admission of handshakes may be the limit as well *(not confirmed)* | The former leader forwards its sessions over one connection, and closes them over a minute. Not built |
+| A dead machine | The same, for three cells. Elections ignore the load | One machine won two elections, and carried 125,000 to 156,000 packets/s for 4 s with 3,200 retransmissions a second | A designated successor for each cell, on which all its devices keep their watch, and which turns that into their session: 3 packets, and no handshake. Not built |
+| Other machines' users | On six machines, every cell has a follower on a machine that takes logins, and sends to the failed cells | 824 ms here; 131 ms on 24 machines | |
+| p99 | Two commits, each with a p99 of over 50 ms at a p50 of 7 ms | It follows the steal: 119 ms at 5%, and 671 ms at 10 to 41% | Hosts without steal were not available |
+| Growth | The slowest of 24 machines sets the capacity, and each has more links | 2.0 times, before these changes. One machine's tunnel carried 156,000 packets/s, and another's about half | Leaders placed by measured capacity; one link for each pair of machines. Not built |
