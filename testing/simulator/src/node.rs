@@ -219,7 +219,7 @@ impl Node {
 
     /// Repeats the work that cache misses have parked.
     pub fn finish_load(&mut self, batch: &mut Batch) {
-        if std::mem::take(&mut self.cache_misses.needs_load) {
+        if self.cache_misses.finish_load() {
             self.partitions.iter_mut().for_each(Partition::resume_parked_work);
             for (input, ()) in self.parked_inputs.take_inputs() {
                 self.apply_or_park_input(input, batch);
@@ -250,7 +250,7 @@ impl Node {
         for index in (0..self.partitions.len())
             .filter(|index| target_index.is_none_or(|target| target == *index))
         {
-            let snapshot = self.cache_misses.seed.map(|_| self.take_snapshot(index, batch));
+            let snapshot = self.cache_misses.is_active().then(|| self.take_snapshot(index, batch));
             let result = self.call_partition(index, &request, batch, |partition, context| {
                 partition.handle(context, input)
             });

@@ -43,21 +43,49 @@ impl KeyRange {
     }
 }
 
-/// Makes about one read in `MISS_INTERVAL` fail with `ReadError::NotCached`.
+/// Makes about one read in `MISS_INTERVAL` fail with `ReadError::NotCached`, and during a restore
+/// each read of a page that has not been loaded.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
 pub struct CacheMisses {
     /// Selects the reads that miss; none if every row is cached.
     pub seed: Option<u64>,
     /// Whether a read has missed since the last load.
     pub needs_load: bool,
+    /// Whether only `loaded_pages` are present.
+    pub is_restoring: bool,
+    loaded_pages: BTreeSet<Page>,
+    requested_pages: BTreeSet<Page>,
 }
+
+/// The rows whose keys share their first `PAGE_PREFIX_BYTES`.
+type Page = (Keyspace, Vec<u8>);
 
 impl CacheMisses {
     const MISS_INTERVAL: u64 = 16;
 
-    fn check_read(&mut self) -> Result<(), ReadError> {
+    /// A storage id and a table.
+    const PAGE_PREFIX_BYTES: usize = 9;
+
+    pub fn is_active(&self) -> bool {
+        self.seed.is_some() || self.is_restoring
+    }
+
+    /// Loads the requested pages, and returns whether a read has missed since the last call.
+    pub fn finish_load(&mut self) -> bool {
+        self.loaded_pages.append(&mut self.requested_pages);
+        std::mem::take(&mut self.needs_load)
+    }
+
+    fn check_read(&mut self, keyspace: Keyspace, key: &[u8]) -> Result<(), ReadError> {
         self.seed = self.seed.map(|seed| SplitMix64::seed_from_u64(seed).random());
-        let is_miss = self.seed.is_some_and(|seed| seed % Self::MISS_INTERVAL == 0);
+        let mut is_miss = self.seed.is_some_and(|seed| seed % Self::MISS_INTERVAL == 0);
+        if self.is_restoring {
+            let page = (keyspace, key[..key.len().min(Self::PAGE_PREFIX_BYTES)].to_vec());
+            if !self.loaded_pages.contains(&page) {
+                self.requested_pages.insert(page);
+                is_miss = true;
+            }
+        }
         self.needs_load |= is_miss;
         if is_miss { Err(ReadError::NotCached) } else { Ok(()) }
     }
@@ -105,7 +133,7 @@ impl DamagedState<'_> {
 
 impl State for DamagedState<'_> {
     fn get(&mut self, keyspace: Keyspace, key: &[u8]) -> Result<Option<Bytes>, ReadError> {
-        self.cache_misses.check_read()?;
+        self.cache_misses.check_read(keyspace, key)?;
         *self.read_count += 1;
         if self.is_unreadable(keyspace, key) {
             return self.fail_read();
@@ -120,7 +148,7 @@ impl State for DamagedState<'_> {
         end: &[u8],
         limit: ScanLimit,
     ) -> Result<Vec<(Bytes, Bytes)>, ReadError> {
-        self.cache_misses.check_read()?;
+        self.cache_misses.check_read(keyspace, start)?;
         let rows = self.state.scan(keyspace, start, end, limit)?;
         *self.read_count += 1 + rows.len();
         let byte_count = rows.iter().map(|(key, value)| key.len() + value.len()).sum();

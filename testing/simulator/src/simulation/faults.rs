@@ -14,6 +14,8 @@ pub enum FaultKind {
     Crash,
     /// The last relay and its disk are gone for good.
     Destroy,
+    /// The relay starts on an empty disk, and fetches each page when it first reads it.
+    DiskLoss,
     Pause,
     /// Drops packets from the relay to the remote endpoint.
     BlockOutbound,
@@ -45,7 +47,7 @@ pub enum FaultKind {
 }
 
 /// Each kind with the probability that a seed enables it.
-pub const FAULT_KINDS: [(FaultKind, f64); 19] = [
+pub const FAULT_KINDS: [(FaultKind, f64); 20] = [
     (FaultKind::Crash, 0.5),
     (FaultKind::Destroy, 0.05),
     (FaultKind::Pause, 0.4),
@@ -65,6 +67,7 @@ pub const FAULT_KINDS: [(FaultKind, f64); 19] = [
     (FaultKind::FailedProbes, 0.15),
     (FaultKind::DirectoryElection, 0.3),
     (FaultKind::FormerHomes, 0.25),
+    (FaultKind::DiskLoss, 0.2),
 ];
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -120,6 +123,7 @@ impl Simulation {
         self.active_faults.push(fault);
         match kind {
             FaultKind::Crash | FaultKind::Destroy => self.crash_relay(fault.relay),
+            FaultKind::DiskLoss => self.erase_disk(fault.relay)?,
             FaultKind::Drain | FaultKind::Shutdown | FaultKind::OffersWhileOpen => {
                 self.run_drain_step(fault.relay)?
             }

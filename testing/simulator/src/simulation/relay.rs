@@ -14,7 +14,7 @@ use super::profile::Profile;
 use super::renewal::{LeaseHost, ProcessLease};
 use super::{Event, Simulation};
 use crate::checker::{CheckResult, check_single_home};
-use crate::damage::{KeyRange, is_damage_report};
+use crate::damage::{CacheMisses, KeyRange, is_damage_report};
 use crate::fixtures::{create_account_id, create_relay_id};
 use crate::node::{Batch, Node};
 
@@ -77,8 +77,10 @@ impl Simulation {
             };
         let has_read_errors = self.has_fault(FaultKind::ReadErrors, index);
         let has_cache_misses = self.has_fault(FaultKind::CacheMisses, index);
+        let is_restoring = self.has_fault(FaultKind::DiskLoss, index);
         let relay = &mut self.relays[index];
         relay.node.runtime = runtime;
+        relay.node.cache_misses.is_restoring = is_restoring;
         if has_read_errors {
             self.checkers.timelines.has_read_errors = true;
             relay
@@ -91,7 +93,7 @@ impl Simulation {
         relay.node.handle_inputs(inputs, &mut relay.batch);
         let delay = relay.node.poll_partitions(&mut relay.batch).max(MIN_POLL_INTERVAL);
         let delay = if relay.node.cache_misses.needs_load { delay.min(LOAD_DELAY) } else { delay };
-        relay.node.cache_misses.seed = None;
+        (relay.node.cache_misses.seed, relay.node.cache_misses.is_restoring) = (None, false);
         relay.node.unreadable_ranges.clear();
         if has_read_errors {
             relay.batch.effects.retain(|effect| !is_damage_report(&effect.output));
@@ -164,6 +166,21 @@ impl Simulation {
         relay.is_syncing = false;
         relay.lease = ProcessLease::start(&mut relay.node, process_id, &host);
         relay.update_served_routes();
+    }
+
+    /// Restores the relay from a mirror, which may also have the commit that was in flight.
+    pub(super) fn erase_disk(&mut self, index: usize) -> CheckResult {
+        let Relay { node, batch, .. } = &mut self.relays[index];
+        if self.random.random() {
+            node.disk.sync();
+            // Its outputs reach nobody, but they tell the checkers what is durable.
+            for effect in &batch.effects {
+                self.checkers.observe_effect(effect, node, &self.registers)?;
+            }
+        }
+        node.cache_misses = CacheMisses::default();
+        self.crash_relay(index);
+        Ok(())
     }
 
     /// Checks P4 for every relay that would accept a message now.
