@@ -23,3 +23,5 @@ at most 16.
 **A second wrong guess: overlap everything.** With all steps at once, a run took 13 to 18 minutes at a load of 150, and seven runs in a row failed, each in another test. In one,
 the host withheld 54% of the virtual machine's CPU time, which no `nice` value affects, and `small/faults.toml` could not save three messages within its 15 s window.
 The tests need only 7,500 CPU-seconds, which is 4 minutes of 32 cores, so the overlap gained little.
+
+The model checks run at `nice 19`, because they start beside the last tests with real processes. A simulator campaign at equal priority once kept a directory without a leader for its whole 3 minutes.
