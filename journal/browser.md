@@ -40,6 +40,18 @@ collected them. Here `spawn_blocking` first lets the waiting events run, so what
 Each `FileReaderSync` read and each `new Blob` is a round trip to Chromium's main process: 44% of an upload's time and 30% of a download's, on a loaded machine.
 Buffers of 4 MiB took 200 MB from 20 to 13 s up, and from 11 to 10 s down, in runs at different times.
 
+SHA-256 and ChaCha20-Poly1305 in WebAssembly then took about half of the worker's time. Web Crypto has no ChaCha20, so chunks now use AES-256-GCM on every platform, and the
+browser's hashes and cipher are Web Crypto's. The format was unreleased. CPU time of the worker's thread for 200 MB, in one run each at a load average of 150:
+
+| | First pass | Second pass and upload | Download |
+|---|--:|--:|--:|
+| `ring` in WebAssembly | 2.0 s | 4.4 s | 4.7 s |
+| Web Crypto | 0.8 s | 2.9 s | 2.4 s |
+
+A profile of the rest shows Chromium's own calls, one of each for every chunk of 64 KiB: `send`, `encrypt` or `decrypt`, `digest`, the blob's reads, and `postMessage`.
+The jobs no longer start with a message to the event loop; that gain was not measured. The benchmark's transfers no longer run under Playwright, which has the browser
+report every WebSocket frame.
+
 ## The directory
 
 A browser cannot open the directory's TLS connection.
@@ -60,6 +72,10 @@ Generated idempotency keys would make every send repeatable after a leader's end
 
 A test showed that Chromium still accepts writes after the site's data was cleared: the client acknowledged messages that it had not stored. The leader now checks its directory each second.
 The first fix restarted the worker, and its calls hung: after the clearing, the page and a new worker have separate sets of Web Locks. So workers hold all locks, and a clearing closes every client.
+
+A second reader (a model) found that the check missed a directory that another tab had created again within that second. That tab even got the cleared account from the old
+leader. Each leader now writes a marker with its id, and checks it also before it answers a new tab. A new leader announces itself before it loads the module, because
+the calls that are sent to its predecessor meanwhile fail.
 
 ## Development certificates
 
