@@ -86,7 +86,7 @@ about a sixth (estimated), and double the pause after a lost mirror disk. The sm
 `failures_at_peak.toml` failed at `5b4e586d`: the restore took 1.2 s, but 99% resumed 13.8 s after the failure (1.5% CPU steal, 19% in the worst second). The relay's two cores were saturated until the backlog had drained.
 In a profile of its first 4 s, on a shared machine, the event loops had 40% of the samples, handshakes and loads 19%, the background copy 19%, and the fetches on demand 5%.
 
-For its first 30 s, the copy now pauses while the process uses over 85% of its cores. It is not longer, because level 0 cannot be merged without the copy. The idle scheduling class was rejected: the copy holds locks that reads need,
+For its first 30 s, the copy now pauses while the process uses over 85% of its cores. It is not longer, because levels 0 and 1 cannot be merged without the copy, and the relay's disk lacks the data meanwhile. The idle scheduling class was rejected: the copy holds locks that reads need,
 and other processes could starve it.
 
 The next run passed with 8.5 s, and the copy took 19 s instead of 21. **The change's own gain is not isolated**: that host had 0.1% steal, the build had other changes, and a plain kill also took 4.8 s instead of 6.1.
@@ -94,7 +94,7 @@ The next run passed with 8.5 s, and the copy took 19 s instead of 21. **The chan
 **10 GB.** `lost_large_disk.toml` failed with 13.8 s, at 18% steal. The relay served 2.7 s after its restart, having read 465 MB, against 139 MB in the smaller run. Devices then needed 3.3 s to return, because their backoff
 had doubled once more, and the backlog took 6.7 s. Shorter logs between images would cut the first two, and add to the images' bytes.
 
-Two earlier runs at 10 GB shared a volume of 79 GB, so that no mirror had room for an image, which needs three times the store. They show what happens without one: the restore took 44 s, and a lost mirror paused saves for 82 s.
+Two earlier runs at 10 GB shared one volume of 79 GB. One had no image mirror, and the other's lacked room and had no image yet; it needs three times the store. They show what happens without one: the restore took 44 s, and a lost mirror paused saves for 82 s.
 Both workloads now give the relay a standalone image mirror, and wait for its first image.
 
 ## A takeover

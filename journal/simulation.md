@@ -120,3 +120,8 @@ contains none. `cargo test -p vireo-sim` requires the simulator or the model che
 
 `exhaustive --directory-mutant NAME` removes one of the directory's conditions for a hop. The model checker catches `open-source`,
 `closing-destination`, `pending-claim` and, with `--fleet`, `unlisted-source`, `unlisted-destination` and `other-fleet` as account control, and `void-release` as P4.
+
+## Erased disks
+
+`DiskLoss` restarts a relay, in half of the cases with the commit that was in flight, which a mirror may have although its outputs were never released. Until the fault ends, the first read of each page fails with `NotCached`.
+The 4,000 fixed seeds found no bug. A first version failed 13 of them, because the checkers learn of a commit from its outputs and had not seen those. The fetches themselves, and the loss of a mirror, are only in the mirror models.
