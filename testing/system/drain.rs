@@ -263,10 +263,15 @@ async fn next_leader_completes_the_drain_of_a_replicated_relay() {
         TestFederation::start_with(2, |spec| spec.cluster.relays[0].replica_count = 3).await;
     let (contact, accounts) = create_accounts(&federation, 20, &[1]).await;
     let nodes = &federation.get_relay(0).nodes;
-    let leader = find_leader(nodes).await.unwrap();
-    leader.run_admin_command(&["drain", "--rate", "5"]).await.unwrap();
+    // A stall of the machine can end a term at any time.
+    wait_until(async || {
+        let leader = find_leader(nodes).await.unwrap();
+        let result = leader.run_admin_command(&["drain", "--rate", "5"]).await;
+        result.inspect_err(|error| assert!(error.to_string().contains("leader"), "{error}")).is_ok()
+    })
+    .await;
     wait_until(async || count_accounts(&federation, 1).await > 2).await;
-    leader.kill().await.unwrap();
+    find_leader(nodes).await.unwrap().kill().await.unwrap();
 
     for (account, _) in &accounts {
         let get_home = async || federation.look_up_route(account.id).await.unwrap().home;
