@@ -10,3 +10,7 @@ takeover. By reading, one is correct if the restart within either test takes lon
 **`relay_that_outgrows_its_mirror_…`** failed once, because of [a bug](../mirrors/released-mirror-keeps-segment.md) that is fixed.
 
 No test was changed.
+
+**A later check** ran the 64 tests of links, device connections, moves and drains four times at once, at a load average of 145. One of 256 failed: in `next_leader_completes_the_drain_of_a_replicated_relay`, the leader
+lost its term before the test's command. That test now finds the leader again. Other tests that send a command to a leader that they found earlier have the same race.
+The three `network-limit-collapse` scripts had a p90 of 36 to 243 ms in CI, against their limit of 5 s.
