@@ -163,13 +163,9 @@ impl Model for Fleet {
 
 #[test]
 fn executed_plans_form_one_chain_only_with_the_whole_rule() {
-    for machine_count in [2, 3] {
-        Fleet::new(Rule::Implemented, machine_count)
-            .checker()
-            .spawn_bfs()
-            .join()
-            .assert_properties();
-    }
+    Fleet::new(Rule::Implemented, 3).checker().spawn_bfs().join().assert_properties();
+    // An even count, at which half is no majority. Two machines can replace no revision.
+    Fleet::new(Rule::Implemented, 2).checker().spawn_bfs().join().assert_no_discovery(SAFETY);
     for rule in [Rule::ActsBeforeMajorityStores, Rule::ComparesOnlyLengths] {
         Fleet::new(rule, 3).checker().spawn_bfs().join().assert_any_discovery(SAFETY);
     }
