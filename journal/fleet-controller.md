@@ -67,6 +67,8 @@ They show that the procedures work under load. They do not replace the estimates
 | A machine is removed | 6.6 s | |
 | A machine is killed | 14.7 s, of which 10 s are `replacement_delay` | p99 1.8 s in the following second |
 
+A later run with a release build passed too: at most 0.37 s during the first three events, and 1.9 s after the loss.
+
 12 cells on 4 machines, 13,000 accounts, 1,000 messages/s; one machine is killed and replaced, and one is added:
 
 | Run | Cores that the relays got | Delay p50, p99 | Replacement, with the 10 s | Addition | Violations |

@@ -147,7 +147,7 @@ Unlike on 24 machines before, the delay returned to normal within 20 s of each c
 | Raft | 2,700 | 2,700 | 5,300 |
 | Share of the tunnel's thread that is busy | 56 to 67% | | 66 to 79% |
 
-The nodes used 46% of the cores, the tunnel and other processes 10%, interrupts 4%, steal 5% and the disk 2%; 35% was idle. In one cell a commit took 7 ms at p50 and 54 to 62 ms at p99, and its queues and handlers 0.3 ms at p50.
+The nodes used 46% of the cores, the tunnel and other processes 10%, interrupts 4%, steal 5% and the disk 2%; 35% was idle. Over the whole run, in one cell, a commit took 7 ms at p50 and 54 to 62 ms at p99, and its queues and handlers 0.3 ms at p50.
 
 **The run on 24 machines failed in its setup.** Each of its 72 shards needed 28,000 connections, and the machines allow a process 20,000 open files. The driver waited without an error, and no budget remained for another attempt.
 So the growth, and the gain of the deferred verdicts with 71 links, are unmeasured.
@@ -156,8 +156,8 @@ So the growth, and the gain of the deferred verdicts with 71 links, are unmeasur
 
 | Figure | Cause | Measurement | The next design |
 |---|---|---|---|
-| Addition and removal | All 14,000 devices of a cell log in at once, for about 19 packets each | An empty machine admitted 3,300 a second, and the longest delays were 3.9 to 5.4 s. A loaded, slow one admitted 1,900 at 60,000 to 108,000 packets/s. It retransmitted nothing, so its admission of handshakes may be the limit as well *(not confirmed)* | The former leader forwards its sessions over one connection, and closes them over a minute. Not built |
+| Addition and removal | All 14,000 devices of a cell log in at once, for about 19 packets each | An empty machine admitted 3,700 a second, and the longest delays were 3.9 to 5.4 s. A loaded, slow one admitted 1,900 at 60,000 to 108,000 packets/s. It retransmitted almost nothing, so its admission of handshakes may be the limit as well *(not confirmed)* | The former leader forwards its sessions over one connection, and closes them over a minute. Not built |
 | A dead machine | The same, for three cells. Elections ignore the load | One machine won two elections, and carried 125,000 to 156,000 packets/s for 4 s with 3,200 retransmissions a second | A designated successor for each cell, on which all its devices keep their watch, and which turns that into their session: 3 packets, and no handshake. Not built |
-| Other machines' users | On six machines, every cell has a follower on a machine that takes logins, and sends to the failed cells | 824 ms here; 131 ms on 24 machines | |
+| Other machines' users | On six machines, most cells have a node on a machine that takes logins, and all send to the failed cells | 824 ms here; 131 ms on 24 machines | |
 | p99 | Two commits, each with a p99 of over 50 ms at a p50 of 7 ms | It follows the steal: 119 ms at 5%, and 671 ms at 10 to 41% | Hosts without steal were not available |
 | Growth | The slowest of 24 machines sets the capacity, and each has more links | 2.0 times, before these changes. One machine's tunnel carried 156,000 packets/s, and another's about half | Leaders placed by measured capacity; one link for each pair of machines. Not built |
