@@ -15,7 +15,7 @@ use super::groups::{
 };
 use super::interruptions::query_profile;
 use super::processes::UserProcess;
-use super::repair::wait_for_texts;
+use super::repair::{list_unreadable_keys, wait_for_texts};
 use super::{read_entries, read_texts};
 use crate::support::{TestFederation, apply_timeout, wait_until};
 
@@ -155,6 +155,35 @@ async fn removed_member_stays_removed_when_an_offline_member_and_a_restored_admi
         .await;
     let entry = read_entries(&alice).await.into_iter().rfind(|kind| *kind != EntryKind::Control);
     assert!(matches!(&entry, Some(EntryKind::GroupMessageRefused { .. })), "{entry:?}");
+}
+
+#[tokio::test]
+async fn messages_of_a_new_chain_that_cross_a_removal_are_neither_shown_nor_unreadable() {
+    let federation = TestFederation::start(2).await;
+    let [alice, bob, carol] = create_clients(&federation, ["alice", "bob", "carol"]).await;
+    let group = create_group(&alice, &[&bob, &carol]).await;
+    // The sender has the members' device lists before the partition.
+    for member in [&alice, &carol] {
+        let saved = apply_timeout(bob.send(Draft::new(member.account(), "direct"))).await.unwrap();
+        apply_timeout(bob.wait_for_outcome(saved.key)).await.unwrap();
+    }
+
+    let partition = federation.inject_relay_fault(Fault::Partition, 1).await;
+    apply_timeout(alice.remove_members(group, &[carol.account()])).await.unwrap();
+    wait_for_status(&carol, group, GroupStatus::Removed).await;
+    let mut keys = Vec::new();
+    for text in ["first", "second"] {
+        keys.push(apply_timeout(bob.send(Draft::to_group(group, text))).await.unwrap().key);
+    }
+    federation.remove_fault(partition).await.unwrap();
+    for key in keys {
+        apply_timeout(bob.wait_for_outcome(key)).await.unwrap();
+    }
+
+    wait_for_texts(&alice, &["direct", "first", "second"]).await;
+    apply_timeout(carol.synchronize()).await.unwrap();
+    assert_eq!(list_unreadable_keys(&carol).await, []);
+    assert_eq!(read_texts(&carol).await, ["direct"]);
 }
 
 #[tokio::test]

@@ -54,7 +54,11 @@ impl<'a> EntryReader<'a> {
                 );
             }
             Admission::SenderIsNoMember => EntryKind::GroupMessageRefused { group, sender, key },
-            Admission::ReceiverIsNoMember => EntryKind::Control,
+            // Without the chain, the sender's next messages would be reported as unreadable.
+            Admission::ReceiverIsNoMember => {
+                store_inbound_chain(self.database, peer, label, self.now)?;
+                EntryKind::Control
+            }
         };
         let Some(header) = payload.decode_header() else { return Ok(refusal) };
         let repairs = self.to_repairs();
