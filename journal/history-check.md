@@ -26,6 +26,44 @@ and compares that record with each promise. It is a separate Python program, and
 Not checked here: edits, deletions, disappearing and ephemeral messages, several devices of one account, the Python and browser packages, reports, hourly limits, and that deleted data leaves the disks.
 Only the product's own tests cover those.
 
+## Results
+
+Debug builds, on a 32-core machine that other work shared. The nodes' data was in memory, or on loop devices for the faults of machines.
+
+| Build | Part | Runs | Faults | Saved messages | Result |
+|---|---|--:|--:|--:|---|
+| `3fd5c275`, seed 5, load average 8 to 190 | API | 28 | 38 | 508,844 | No violation. The longest delay of a message in a move was 26.6 s. |
+| | Feature | 3 | 20 | 16,292 | No violation |
+| `e252c36c`, seed 4, load average 85 to 580 | API | 18 | 25 | 201,823 | No loss, repetition or reordering. Two runs exceeded the limit on delays. |
+| | Feature | 5 | 22 | 9,000 | No loss or repetition. Two runs found one bug each. |
+
+The API runs cover lost and old disks, mirrors, crashes, power losses, partitions, packet loss, clock steps, drains, takeovers, restores of the directory and upgrades.
+The feature runs cover lost disks, failed processes and a fleet's killed, paused and erased machines, and on `e252c36c` also a drain and a takeover. One corruption test of `3fd5c275` was stopped before its end.
+The only change of the product after `3fd5c275` is the second fix below, which was not checked here.
+
+**Faults during a restore on demand.** Each relay stores an attachment of 46 MiB under load and gets an image mirror, and each mirror is limited to 100 Mbit/s. A relay is then erased. While it serves with 34 to 48 MB missing,
+it is killed or erased again, or either of its mirrors is killed, paused or erased. All eight cases reached that state and passed on `3fd5c275`, and each attachment was then intact. So did the loss of a mirror, followed by that of its relay's disk.
+The slowest case is an erased image mirror: the relay exits and reads the other copy, and saved nothing for 19 s.
+
+### Findings
+
+- **A repeated move to a fleet failed although it had succeeded.** The first call timed out, and the second reached another cell and got `route_conflict`. Fixed in `0d33a04b`. No later run had such a timeout.
+- **A burst that crossed a member's removal became unreadable.** The device dropped the first message together with its chain key, and requested the others. After a new addition it showed those, behind later messages.
+  Fixed in `d4a42a87`. The order rule that exposed this was too strict, because a resent message does follow later ones. It now exempts the guest's resent messages.
+- **Two runs delayed messages by over 80 s,** at a load average of 240 to 250. Both erased a mirror during a restore on demand. Requests timed out before the first fault, and in the second run the clients' own 2 s timeouts fired after up to 10 s.
+  The first filled its stores with 36 MB/s of messages, which the attachments then replaced. Both cases passed on `3fd5c275` at a load average of 110 to 140, and the first also on `e252c36c` at 170. That the machine caused it is inferred.
+
+## Upgrades
+
+All on `3fd5c275`, and all passed.
+
+| Check | Size |
+|---|---|
+| The API part on four relays of ae6e30d: filled for 30 s, upgraded one at a time under load, and then erased one at a time. The directory was already upgraded. | 34,335 messages and 1,102 moves. From submit to read, p99 was 2.9 s and the longest 8.3 s. |
+| The same part, with upgrades amid kills, power losses, partitions and an erased disk | 8,055 messages |
+| `upgrade-filled-federation`, which also upgrades the directory, a replicated relay, a standalone mirror and profiles | From ae6e30d, 1,826 messages and 51 moves. From 1b487a5, 3adfe4f and 9da5c7d, 1,245 to 1,501 messages. |
+| The fixtures (`fixtures::` and `profile::` tests) | Store formats 1 to 4, three mirror copies, and profile formats 1 to 6 |
+
 ## Earlier runs
 
 These had only the API part, with debug builds on a busy machine.

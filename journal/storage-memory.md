@@ -17,3 +17,21 @@ deliveries per round trip.
 mimalloc 2 (the crate's feature `v2`) kept every peak under 128 MiB. It cost 3 to 5% more CPU time in the storage benchmark
 (two pairs) and 2% in a 4-core relay (one pair). The allocator is one choice for all nodes, and the large relay is limited by
 CPU, so version 3 stays.
+
+## `dedup.toml` without mirrors, and with them
+
+Four relays carry 6,000 messages/s for ten windows of 30 s. Every device is replaced in each window, and half of the
+messages start a new flow. Traffic then stops. The largest relay (3,840 accounts), as the mean of `nodes[].samples` in each
+window of one run:
+
+| Window | 1 | 2 | 3 | 4 | 5 | 6 | 7 | 8 | 9 | 10 | 11 | 12 | 13 |
+|---|---|---|---|---|---|---|---|---|---|---|---|---|---|
+| Disk, MiB | 35 | 52 | 55 | 55 | 55 | 56 | 56 | 57 | 58 | 56 | 44 | 25 | 25 |
+| Resident memory, MiB | 130 | 154 | 162 | 159 | 159 | 163 | 157 | 158 | 159 | 160 | 153 | 148 | 148 |
+
+The final 25 MiB are the reusable log (20), the keyspace of accounts and flows (under 6) and that of message keys (under 1).
+Caches stay allocated.
+
+With mirrors (`0678cc88`), two runs on an overloaded machine violated no invariant. Both are `invalid`: the driver's p99 lag was 3.2 and 1.6 s, where 1 s was allowed. The first had its data in memory, and
+the largest relay held 213 to 327 MiB of files and 373 to 437 MiB of memory in windows 2 to 10. The second is [in the manual](../docs/performance/storage.md#state-is-bounded-by-the-window). Neither grows with time.
+The files now include other relays' copies. Why the memory is over twice that of the run above was not examined.
