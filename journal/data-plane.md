@@ -1,14 +1,14 @@
 # Where a message's time goes
 
 The results against `ae6e30d` are in [steady state and peak rate](../docs/performance/steady-state.md). These are the mean phases of a request in
-`steady_state.toml`, in ms, from the relay's histograms. End to end, p50, p90 and p99 were 11.9, 16.8 and 21.4 ms.
+`steady_state.toml` at `9e6b0ad7`, in ms, from the relay's histograms. End to end, p50 and p99 were 12.8 and 26.7 ms.
 
 | | Queue | Handle | Commit | Release | Write |
 |---|---|---|---|---|---|
-| Submit | 0.16 | 0.45 | 3.35 | 0.18 | 0.38 |
-| Delivery | 1.16 | 0.46 | 3.35 | 0.17 | 0.19 |
+| Submit | 0.19 | 0.62 | 3.86 | 0.30 | 0.42 |
+| Delivery | 1.23 | 0.64 | 3.82 | 0.29 | 0.23 |
 
-The two commits are over half of the latency. The machine was 85% idle: 9% nodes, 3% other processes, 1.6% interrupts and 1.2% disk wait.
+The two commits are over half of the latency. In an earlier run, alone, the machine was 85% idle: 9% nodes, 3% other processes, 1.6% interrupts and 1.2% disk wait.
 
 Two runs of `e8bda796` had a p99 of 24.2 and 24.5 ms at 5,600 messages/s, and 2,922 and 2,802 messages per CPU-second. `734e60f8` had 22.0 to 22.7 ms and 2,943 to 3,033.
 The two were not run alternately, so a regression is possible but not shown.
@@ -100,3 +100,47 @@ Not built: outbox rows that never enter the memtable, which a checkpoint would h
 
 In one run of that build, `limits/active_group.toml` had a p99 of 109 ms at 20 messages/s, down from 139, but 282 ms at 5, up from 103. The median second of that interval had 73 ms, so a few of its
 60 messages decide the result. The cause is unknown; a relay's first lookups of 999 routes would fit.
+
+## Without profile-guided optimization: 1.7 times, and what stands in the way
+
+Each row is the mean of six runs of 3 s, after 2.8 s of warm-up, in turn with the other rows of its group on a quiet 32-core machine. Single runs of one build differ by up to 30%, so a difference below 3% shows nothing.
+
+| Build | Messages/s | Per CPU-second | Kept |
+|---|---|---|---|
+| `ae6e30d` | 39,500 | 5,940 | |
+| `d2301b56` | 66,100 | 10,920 | |
+| Also the changes of the next table | 68,700 | 11,490 | Yes |
+| Also a last-in, first-out cache of small blocks for each thread, before mimalloc | 71,400 | 11,780 | No: an `unsafe` allocator for 3% |
+| That cache, and mimalloc never purges | 70,700 | 12,010 | No |
+| That cache, and groups from 256 KiB | 68,900 | 11,590 | No |
+| *Second group:* the kept changes, one receive buffer for each loop, and huge pages only while busy | 70,600 | 11,740 | Yes |
+| A saturated tick reads at most 32 sockets, and does not wait if more are ready; at most 80 | 71,200; 71,100 | 11,760; 11,830 | No |
+| At most 56, with the cache of blocks | 71,500 | 11,960 | No |
+
+The guess behind the last two rows was that senders gather in a few large batches, so that a loop idles while all of them wait for one commit. It was wrong. The earlier loss of a fifth with 48 sockets did not recur, so it probably came from the wait after a full tick.
+
+The kept changes gained 4% of the rate and 5% for each CPU-second together. Each is below the noise, so only its share of the senders' relay beforehand is known, which bounds its gain.
+
+| Change | Share before, % |
+|---|---|
+| The write buffer's own index, whose slot and row a batch prefetches in two passes. hashbrown exposes no address to prefetch | 3.2 |
+| A cached table tries its last row first, and compares tags in vectors | 1.1 |
+| Ids are hashed as two words, sessions without SipHash, and a written key once | 1.5 |
+| The lease, the receipt and the leader are read without writing to a shared cache line | 1.2 |
+| A link's batch has its capacity at once; sessions are prefetched | About 1 |
+
+**What remains** is flat. These are shares of the senders' relay before those changes, from call stacks on a busy machine. Twice the rate in each round needs about a fifth less, or more than all handlers cost.
+
+| Part | % | What would reduce it |
+|---|---|---|
+| The kernel's send, receive and `epoll`, once each for a message | 22 | Nothing while a sender waits for each answer. On loopback, the send includes the driver's receive path |
+| Mirror host, mirror link, log and checkpoints | 17 | Larger groups, which lengthen the cycle by as much |
+| Handlers and their prefetches | 19 | Fewer than 10 row writes |
+| The write buffer; encoding the commit | 8; 4 | Outbox and queue rows that never enter it |
+| Peer link; release; decoding requests | 6; 4; 5 | Inputs, outputs and frames below their 500 bytes |
+| Device TLS; digest and tag | 4; 2 | A record layer without rustls's copies |
+
+The minimal prototype with the same job is 3.0 times `ae6e30d`, so the relay is 1.6 times that floor's CPU time. Fat LTO [gained 3%](release-comparisons.md) for 2.6 times the build time, and stays off.
+
+Three nodes of 2 cores hold 18,000 messages/s each way, against 13,000 to 14,000. They were not profiled again; [earlier](large-relay-disk.md), the event loops took 70 of the leader's 95 µs, so the same flat profile applies. All nine nodes share one disk,
+and one run held 22,000 after failing at 16,000, so the disk probably decides a step too.

@@ -47,7 +47,15 @@ A third run, of 70 s with 24% CPU steal, was overloaded from its first second, a
 | Needed: 90,000 exchanges a second of 8,184 bytes | 740 MB/s |
 
 So the load needs nearly all of the best rate that the disk has shown for this mix, and each commit queues behind the checkpoints of 17 relays. A p99 of 100 ms needs far fewer bytes, or a disk for each relay.
-A run without the disk, which would show whether anything else limits the relay, has not been made.
+
+At `9e6b0ad7`, one run each at 45,000 messages/s each way, without CPU steal:
+
+| Stores | Workload | p99 | CPU-µs for each exchange | |
+|---|---|---|---|---|
+| On the disk | `large_relay.toml` | 36 s, and over 2 s from the second 10 s on | 157 | 7,606 bytes for each exchange. A commit took 28 ms at the median and 486 at p99. The cores waited for the disk 22% of the time, and were idle 16% |
+| In `tmpfs` | `large_relay_short.toml` | 47 ms: passes | 156 | |
+
+So for 30 s, with a fifth of the accounts, only the disk stands in the way. The long workload has not run without it.
 
 ## Not built
 

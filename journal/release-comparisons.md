@@ -126,3 +126,22 @@ empty-state run on the same machine in parentheses.
   page cache. The relay's own page cache was not capped at 8 GiB.
 - The records are loaded in key order and a run lasts three minutes, so compaction into the deepest level is not in its
   steady state. A long-running relay spends more CPU and disk bandwidth on it.
+
+## NATS JetStream
+
+These figures are from release `9da5c7d`, which had no mirrors.
+The trials vary the stream count and atomic batch publishing. NATS 2.15.1, on a 32-core AMD EPYC
+virtual machine; the median run, with the range of all three:
+
+| System | fsync before acknowledgement | Messages/s | Messages per CPU-second | p50 / p99 ms |
+|---|---|---|---|---|
+| Vireo | yes | **45,300** (40,400 to 47,100) | **7,300** (6,780 to 7,720) | 26 / 68 |
+| NATS, `sync_interval: always`, 64 streams | yes | 13,500 (13,200 to 14,900) | 2,690 (2,670 to 3,090) | 289 / 375 |
+| NATS, default sync, 4 streams | no | 112,400 (106,300 to 112,800) | 16,500 (15,300 to 16,500) | 12 / 32 |
+
+At equal durability Vireo carries **3.4 times** the messages, and **2.7 times** as many per CPU-second. Its worst run
+against the best of NATS gives 2.7 and 2.2. Batch publishing made NATS slower. Without fsync, NATS is 2.5 times as fast as Vireo.
+
+Vireo uses TLS, one connection for each account and a signature check on each relay, and its CPU time includes
+the directory. NATS has no TLS and no signatures, and one connection and consumer for each stream. Neither
+system's recipients acknowledge. The latencies are those of saturation.

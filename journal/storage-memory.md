@@ -35,3 +35,19 @@ Caches stay allocated.
 With mirrors (`0678cc88`), two runs on an overloaded machine violated no invariant. Both are `invalid`: the driver's p99 lag was 3.2 and 1.6 s, where 1 s was allowed. The first had its data in memory, and
 the largest relay held 213 to 327 MiB of files and 373 to 437 MiB of memory in windows 2 to 10. The second is [in the manual](../docs/performance/storage.md#state-is-bounded-by-the-window). Neither grows with time.
 The files now include other relays' copies. Why the memory is over twice that of the run above was not examined.
+
+## A quiet relay on four cores
+
+It had 155 to 211 MiB, with huge pages from its start. It now allows them only while its loops are spread over their threads, which needs 0.6 cores of load. `limits/quiet_relay.toml` at `9e6b0ad7`, one run each, for the six relays:
+
+| Accounts of each relay | Huge pages | Resident MiB under the load | Highest peak |
+|---|---|---|---|
+| 1,100 | While busy | 98 to 125 | 130 |
+| 23,000 | While busy | 172 to 230 in 40 s; in another run 219 to 245 after 145 s, and still growing | 231; 255 |
+| 23,000 | Never (`MIMALLOC_ALLOW_THP=0`) | 127 to 167 | 169 |
+
+The earlier figure is from a similar workload, not from an alternating run. So the change helps a relay that stays quiet, and not one that has been busy: the registrations spread the loops, and their huge pages stay.
+They are about 50 MiB of the excess. The rest is probably the caches and the write buffer, whose budget follows the cores (512 MiB on four) and not the load; no heap profile was taken. **128 MiB needs a budget that shrinks with
+the load, and a way to split huge pages**; neither was built.
+
+The relays used 0.12 to 0.13 cores each. They shared five cores, beside two other benchmarks, so that does not show a regression from the [0.099](quiet-relays.md) of a run with separate cores, and does not exclude one.
