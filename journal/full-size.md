@@ -242,3 +242,7 @@ The median, p90 and last shard had registered after 93, 132 and 135 s, connected
 1. **The drain.** The report names the draining relay and five others for the tail; without them p99 is 158 ms instead of 183. The draining relay's machine had 1.0 idle cores, and its tunnel used 0.77.
 2. **The median is two commits.** On relay 0 they take 12 and 14 ms at p50, with a round trip of 1 ms. The likely cause of most of that is the [interval between commit groups](commit-scheduling.md), which saves CPU time and packets; so the targets for p50 and for CPU time conflict.
 3. **A fleet removes the largest relay's limit.** Its machines had 24,000 to 25,000 packets/s each, and their tunnels used 0.45 to 0.54 cores. The other machines had 37,000 to 47,000.
+
+# With fewer packets, and mirrors that stay through a surge
+
+**Question.** Does relay 0 carry its load now that verdicts and TCP acknowledgements share packets, and do the mirrors stay put? Both depend on 400 links, and on a surge that loads 40 machines unevenly.
