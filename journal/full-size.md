@@ -246,3 +246,59 @@ The median, p90 and last shard had registered after 93, 132 and 135 s, connected
 # With fewer packets, and mirrors that stay through a surge
 
 **Question.** Does relay 0 carry its load now that verdicts and TCP acknowledgements share packets, and do the mirrors stay put? Both depend on 400 links, and on a surge that loads 40 machines unevenly.
+
+**The mirrors stay, and relay 0 still does not carry its load.** One run of `fd285b5a`, for 190 core-hours. None of the 49 machines of the relays and the directory had AVX-512.
+
+**The run has no valid result for the crash.** The script started relay 1 again 0.3 s after `SIGKILL`. That start ended with "data directory is locked by another process", probably because the killed process had not yet exited, and the script did not repeat it, as a service manager would.
+The budget allowed no second run. So the checker reports violations: 1,587,163 messages or moves were incomplete, 923,213 messages pending, and 2,218,454 outcomes unreadable. All 15 examples involve relay 1. It reports no loss, repetition or reordering
+among the 35.1 million messages that it could check. The latencies after the crash and the burst say nothing, and the costs lack relay 1's traffic for the last 109 s.
+
+| | `334572ad` | `fd285b5a` | Required | Limit |
+|---|---|---|---|---|
+| Steady p50 / p99 above the network delay | 44 ms / 181 s | 71 ms / 131 s | 25 / 100 ms | 12 ms |
+| CPU-µs for each exchange | 639 | 638 | 450 | 59 |
+| Disk bytes for each exchange | 9,576 | 9,579 | 7,000 | 3,200 |
+| Bytes of images and copies for each exchange | 948 | 1,103, or half of the commits | A fifth of the commits | |
+| Mirror switches; those of relay 0 | 143; 10 | **13**; 1, of its image mirror | 19 | |
+| Relay 0's suspended submits | 151,859 | 28,914 | | 0 |
+
+The 13 switches left 8 slow mirrors, 3 failed ones (one in the crash), and 2 image mirrors.
+
+| Time of the relay machines | Overall | Median | p90 | Last |
+|---|---|---|---|---|
+| Relays and mirrors | 32% | 31% | 37% | 38% |
+| The tunnel and other processes | 18% | 19% | 20% | 23% |
+| Interrupts | 5% | 5% | 5% | 5% |
+| Stolen | 6% | 3% | 15% | 35% |
+| Waiting for a disk | 4% | 4% | 5% | 6% |
+| Idle | 36% | 38% | 45% | 48% |
+
+The median, p90 and last shard had their schedule after 62, 78 and 93 s, had registered after 482, 489 and 492 s, and had connected after 35, 39 and 44 s.
+
+| For each exchange, with the warmup and the drain, on relay | 0 | 1 to 3 | 4 to 15 | 16 to 49 | The other 350 |
+|---|---|---|---|---|---|
+| CPU-µs | 222 | 265 | 453 | 665 | 1,119 |
+| Commit groups | 0.01 | 0.03 | 0.09 | 0.19 | 0.42 |
+| Bytes written, with the copies held for others | 5,419 | 4,817 | 5,873 | 7,023 | 16,277 |
+| Images and copies for each byte of commits; those to the image mirror | 1.11; 0.19 | 0.84; 0.77 | 0.90; 0.84 | 0.63; 0.63 | 0.01; 0 |
+
+## What stands in the way
+
+| Relay 0's machine | Seconds 41 to 70 | 70 to 98 |
+|---|---|---|
+| Stolen; idle cores | 1.0; 2.7 | 3.0; 1.9 |
+| The tunnel's thread, cores | 0.87 | 0.70 |
+| Packets/s, in plus out: all; devices; peer links and the directory | 54,000; 28,000; 23,000 | 44,000; 24,000; 18,000 |
+| Saved; appended a second, of about 14,000 | 12,400; 11,900 | 6,600; 7,000 |
+| Packets for each exchange | 4.5 | 6.4 |
+| Round trip of the commit connection, at the interval's end | 39 ms | 293 ms |
+
+1. **p99: the packet rate of the largest relays' machines.** An exchange now takes 4.5 packets with 400 links, against 5.2 with 100 before. But with 85 other machines, this tunnel carried only 54,000 a second, and the load needs 63,000.
+   Relay 1's commits took 166 ms at p50 with 0.3 cores stolen, probably for the same reason; those of relays 2 and 3, with 8,000 and 6,000 messages/s, took 18 and 14 ms. [A fleet](#a-fleet-groups-and-a-shutdown) is the design that removes the limit. Reno and slower images did not.
+2. **Goodput falls faster than the link.** A fifth fewer packets carried 44% fewer messages. Refused submits rose from 1,000 to 5,000 a second and cost packets too, and the commit connection lost segments. It is one TCP flow among 11,000, and has no priority inside the tunnel.
+3. **p50: two commits.** They take 14 to 27 ms each on relays 2 to 4, whose links are not full. A shorter [interval](commit-scheduling.md) would cost CPU time and packets, which are over their targets too. Why p50 rose from 44 ms is unknown; the machines were other ones.
+4. **CPU time and disk bytes: the 350 small relays.** They have 61% of the CPU time, and a commit for every 2.4 exchanges. Relays 0 to 15 are at or below both targets. The changes since `334572ad` show no gain here, on other processors.
+5. **Checkpoint bytes: the image mirror.** It gets four fifths of them, and needs every body a second time, which alone is 0.45 of the commits. Without it, [the loss of a mirror's disk](image-mirrors.md#options) pauses saves for a whole copy.
+   Relay 0's own mirror had too little room for a long log.
+
+**Unexplained:** five messages of one account on relay 42 to relay 1, sent at 54 to 73 s, were still pending when relay 1 was killed at 131 s. Relay 1 was overloaded, but the listed examples of its own unsaved submits begin at 115 s.

@@ -98,5 +98,8 @@ The logs of the full-size run of `8cb0f091` give the reasons of its 174 switches
 
 The price is that a relay bears an overloaded mirror for up to 48 s of a surge, unless a commit waits 8 s. The first version scaled only the slow time; a review found that it never left a mirror that is slow for most of the time, if surges recur.
 
+At full size, these changes together left 13 switches of 143, in [one run](full-size.md#with-fewer-packets-and-mirrors-that-stay-through-a-surge). None was for slowness in the first minute or from the burst on, none chose a preferred kind, and no relay left
+its standalone mirror. The killed relay was not restarted in that run, which would have added a few.
+
 **Pacing could fill the mirror.** This is from the code, because the run of `334572ad` kept no logs. While commits were delayed, an image ran at 4 MB/s, and the log grew by 20 MB/s. The pacing ended only once the relay
 deferred messages for lack of room, and 5 s later it left the mirror. That fits relay 0's 152,000 suspended submits and ten switches.
