@@ -293,12 +293,12 @@ The median, p90 and last shard had their schedule after 62, 78 and 93 s, had reg
 | Packets for each exchange | 4.5 | 6.4 |
 | Round trip of the commit connection, at the interval's end | 39 ms | 293 ms |
 
-1. **p99: the packet rate of the largest relays' machines.** An exchange now takes 4.5 packets with 400 links, against 5.2 with 100 before. But with 85 other machines, this tunnel carried only 54,000 a second, and the load needs 63,000.
+1. **p99: the packet rate of the largest relays' machines.** An exchange now takes 4.5 packets with 400 links, against 5.2 with 100 before; longer commits share packets too, so that is not the changes' own gain. But with 85 other machines, this tunnel carried only 54,000 a second, and the load needs 63,000.
    Relay 1's commits took 166 ms at p50 with 0.3 cores stolen, probably for the same reason; those of relays 2 and 3, with 8,000 and 6,000 messages/s, took 18 and 14 ms. [A fleet](#a-fleet-groups-and-a-shutdown) is the design that removes the limit. Reno and slower images did not.
 2. **Goodput falls faster than the link.** A fifth fewer packets carried 44% fewer messages. Refused submits rose from 1,000 to 5,000 a second and cost packets too, and the commit connection lost segments. It is one TCP flow among 11,000, and has no priority inside the tunnel.
 3. **p50: two commits.** They take 14 to 27 ms each on relays 2 to 4, whose links are not full. A shorter [interval](commit-scheduling.md) would cost CPU time and packets, which are over their targets too. Why p50 rose from 44 ms is unknown; the machines were other ones.
-4. **CPU time and disk bytes: the 350 small relays.** They have 61% of the CPU time, and a commit for every 2.4 exchanges. Relays 0 to 15 are at or below both targets. The changes since `334572ad` show no gain here, on other processors.
+4. **CPU time and disk bytes: the 350 small relays.** They have 61% of the CPU time, and a commit for every 2.4 exchanges. Relays 0 to 15 are near or below both targets. The changes since `334572ad` show no gain here, on other processors.
 5. **Checkpoint bytes: the image mirror.** It gets four fifths of them, and needs every body a second time, which alone is 0.45 of the commits. Without it, [the loss of a mirror's disk](image-mirrors.md#options) pauses saves for a whole copy.
    Relay 0's own mirror had too little room for a long log.
 
-**Unexplained:** five messages of one account on relay 42 to relay 1, sent at 54 to 73 s, were still pending when relay 1 was killed at 131 s. Relay 1 was overloaded, but the listed examples of its own unsaved submits begin at 115 s.
+**Unexplained:** the five listed pending messages, from one account on relay 42 to relay 1, were sent at 54 to 73 s and still pending when relay 1 was killed at 131 s. Relay 1 was overloaded, but the listed examples of its own unsaved submits begin at 115 s.
