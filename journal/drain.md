@@ -127,3 +127,16 @@ After 4 s without a pull, the drain tries the next relay. A destination that has
 
 In a data center, at most 256 moves per partition and 32 per destination are in progress. Both limits grow with the duration of a destination's fastest move, up to 4,096 and 1,024 at 2.6 s,
 which allows each destination about 400 accounts a second. For accounts with 256 KiB of messages or more, the limits are 64 and 32.
+
+## Two whole runs and a control
+
+`distant_drain.toml` with release builds on an idle 32-core machine; the last two runs had 12 of its cores. No invariant was violated.
+
+| Build | Drain | Bystanders' p99 | Verdict |
+|---|---|---|---|
+| `0678cc88` | Not recorded | 322 ms | Fails |
+| `c655a860` | 40,000 accounts in 25 s, of which the rate of 2,000 a second needs 20 | 216 ms | Passes |
+| The same, without the decommission | | 273 ms | |
+
+The control exceeds the limit of 250 ms by itself, so the drain is not what stands in the way. The metric includes a route's lookup and the three round trips of a link's first dial, at up to 280 ms each.
+The bystanders send 3,600 messages over 55 links that the preload does not open, so dials are probably about 1% of the samples; they were not counted. A shorter dial, with `Hello` and the first credit in the TLS handshake's last flight, was not built.

@@ -72,6 +72,21 @@ At `0678cc88`, 46,000/s for 20 s, two runs side by side. The capacity of 15,000/
 A lower priority made it worse, as [`SCHED_IDLE` had](storage-pacing.md). On one core that work takes 15% while it is paced and half once it is behind, and a saturated relay has no idle time to give it.
 A floor of 90% in each second would need it spread evenly over all seconds, which its pacing by lag does not do.
 
+At `c655a860`, 151,000/s for 20 s gave a mean of 19,700 over 159 s. The lowest 1, 3 and 5 s had 49, 64 and 81% of 15,000, p99 was 25 to 32 ms in the 10 s after, and the peak 628 MiB. Six other runs used the disk meanwhile.
+
+## Other overload workloads (`c655a860`)
+
+One run each, with all nodes and the driver on 7 cores, beside the run above. No invariant was violated. The failures were measured too late to be examined, so the shared cores and disk are not excluded as their cause.
+
+| Workload | p99, ms | Limit | Verdict |
+|---|---|---|---|
+| `mass_reconnect` | 444 from 8 s after the reset; 21 from 13 s after the kill | 200 | Fails: 99% had resumed after 9.1 s, at about the rate of [other logins](reconnect-storms.md). The driver lagged by 11 ms. |
+| `hot_accounts_one_core` | 47 | 40 | Fails |
+| `inbound_starves_submits` | 131 during the burst; 13 after it | | Passes |
+| `large_messages` | 1,587 | 100 | Fails, and its backlog took 60 s to drain |
+
+At `0678cc88`, `limits/broadcast.toml` and `limits/hot_recipient.toml` passed, with a bystanders' p99 of at most 52 and 39 ms. The other workloads of `overload/` were not run again.
+
 ## Faults in a burst
 
 `overload/faults_in_a_burst.toml` gives a one-core relay 12,000 messages/s each way for 30 s, syncs of 20 ms and a link of 50 Mbit/s. It is killed, its mirror loses its disk, and a peer drains into it.
