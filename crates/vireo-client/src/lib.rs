@@ -37,6 +37,7 @@ mod discovery;
 mod draft;
 mod entry;
 mod error;
+mod forgotten_keys;
 mod former_homes;
 mod group_id;
 mod groups;

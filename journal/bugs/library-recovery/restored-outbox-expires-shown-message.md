@@ -26,3 +26,14 @@ A device beside others that has sent nothing for a window takes one more round t
 
 **Tests.** In `client::outcomes`: `failure_of_an_inherited_message_is_unknown_only_after_a_restore`, `repetition_of_a_forgotten_idempotency_key_is_not_expired`, its variant `_after_a_recovery`,
 and `forgotten_idempotency_key_is_detected_in_the_unread_timeline`.
+
+**Third fix.** A review found that a search that did not finish lost its evidence.
+
+| Cause | Rule |
+|---|---|
+| The process stored the second device and ended | The property `was_only_device` stays until a check has covered that period |
+| The reader or the scan passed a copy or the report | Both evaluate each entry as the search does |
+| A page was damaged, or violated the protocol | The search assumes a restore |
+
+Storing the search's cursor was rejected without a measurement: it needs a write at each open, and an old cursor reaches the bound in a profile that was never restored.
+A gap that the reader or the scan passes before an interrupted check remains a known issue. The tests are in `client::copy_check` and `forgotten_keys`.

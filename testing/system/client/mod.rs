@@ -9,6 +9,7 @@ mod block_history;
 mod closure;
 mod commands;
 mod conversation;
+mod copy_check;
 mod device_changes;
 mod device_clocks;
 mod devices;

@@ -14,9 +14,9 @@ use super::restored_sender::flush_own_notices;
 use super::{read_entries, read_texts, send_text};
 use crate::support::{TestFederation, apply_timeout, wait_until};
 
-const BLOCKED: MessageStatus = MessageStatus::Expired(ExpiryReason::SenderBlocked);
+pub(super) const BLOCKED: MessageStatus = MessageStatus::Expired(ExpiryReason::SenderBlocked);
 
-async fn send_draft(sender: &Client, draft: Draft) -> MessageStatus {
+pub(super) async fn send_draft(sender: &Client, draft: Draft) -> MessageStatus {
     let saved = apply_timeout(sender.send(draft)).await.unwrap();
     apply_timeout(sender.wait_for_outcome(saved.key)).await.unwrap()
 }

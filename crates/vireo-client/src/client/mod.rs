@@ -175,7 +175,7 @@ impl Client {
             store_initial_home(database, account, location.home)?;
             initialize_reports(database, account)?;
             import_block_history(database)?;
-            let start = ProfileStart::load(database, account)?;
+            let start = ProfileStart::initialize(database, account)?;
             Ok((load_tag_keys(database, device)?, has_queued_group_messages(database)?, start))
         });
         let (tag_keys, has_group_messages, start) = initialize.await?;

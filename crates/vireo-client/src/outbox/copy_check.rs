@@ -4,19 +4,18 @@
 
 use rusqlite::Connection;
 use vireo_protocol::limits::MAX_CLOCK_SKEW;
-use vireo_protocol::{AccountId, Cursor, Envelope, Event, Message, MessageKey, encode};
+use vireo_protocol::{AccountId, Cursor, ErrorCode, Event, MessageKey, encode};
 
 use super::restore_check::RestoreCheck;
-use crate::Result;
 use crate::context::Context;
 use crate::crypto::sealer::load_flow_key;
-use crate::omitted_copies::{AddedAt, is_key_forgotten};
+use crate::forgotten_keys::{UsedKey, WasOnlyDevice};
+use crate::omitted_copies::AddedAt;
 use crate::pages::PageReader;
 use crate::pages::positions::Item;
-use crate::payload::notice::Notice;
-use crate::profile::device_lists::load_own_device_list;
 use crate::profile::properties::{CompleteKeys, Property, record_restore};
 use crate::profile::scan_cursor::load_scan_start;
+use crate::{Error, Result};
 
 /// The profile before this process has read anything from its home.
 #[derive(Clone, Copy)]
@@ -27,8 +26,8 @@ pub(crate) struct ProfileStart {
 }
 
 impl ProfileStart {
-    pub fn load(database: &Connection, account: AccountId) -> Result<Self> {
-        let is_only_device = load_own_device_list(database, account)?.iter_active().count() == 1;
+    pub fn initialize(database: &Connection, account: AccountId) -> Result<Self> {
+        let is_only_device = WasOnlyDevice::initialize(database, account)?;
         Ok(Self { cursor: load_scan_start(database)?, is_only_device })
     }
 }
@@ -42,12 +41,14 @@ pub(super) async fn check_copies(context: &Context, start: ProfileStart) -> Resu
     if (RestoreCheck { recipient, flow_key }).run(context).await.1
         && context.profile.read(load_key).await? == flow_key
     {
-        context.profile.write(record_restore).await
+        context.profile.write(record_restore).await?;
     } else if may_have_old_copy(context, start, flow_key).await? {
-        context.profile.write(|database| CompleteKeys(None).store(database)).await
-    } else {
-        Ok(())
+        context.profile.write(|database| CompleteKeys(None).store(database)).await?;
     }
+    if start.is_only_device {
+        context.profile.write(WasOnlyDevice::delete).await?;
+    }
+    Ok(())
 }
 
 /// Searches the unread entries that the flow's last key does not cover. Returns `true` if it cannot read them all.
@@ -63,7 +64,13 @@ async fn may_have_old_copy(
         return Ok(false);
     }
     let (mut pages, mut byte_count) = (PageReader::new(context), 0);
-    while let Some(items) = pages.read_page(&mut cursor).await? {
+    loop {
+        let items = match pages.read_page(&mut cursor).await {
+            Err(Error::RelayMisbehaved(_)) => return Ok(true),
+            Err(error) if error.is_refusal(ErrorCode::DataDamaged) => return Ok(true),
+            result => result?,
+        };
+        let Some(items) = items else { return Ok(false) };
         for item in items {
             let Item::Entry(entry, _) = &item else { return Ok(true) };
             if !is_report_due && entry.appended_at > oldest_time + MAX_CLOCK_SKEW {
@@ -73,29 +80,15 @@ async fn may_have_old_copy(
             if byte_count > MAX_SEARCHED_BYTES {
                 return Ok(true);
             }
-            let Event::Message(Envelope { message: Message { flow, key, .. }, .. }) = entry.event
-            else {
-                continue;
-            };
-            let reported_key = match item.decode_notice() {
-                _ if flow.sender != own.account => continue,
-                Some((.., Notice::OnlyDeviceKey { device, key })) if device == own.device => {
-                    Some(key)
-                }
-                _ if flow.device == own.device => None,
-                _ => continue,
-            };
-            let is_forgotten = move |database: &_| match reported_key {
-                Some(key) => is_key_forgotten(database, flow.device, key),
-                None => Ok(key > load_flow_key(database, own.account)?),
-            };
-            if context.profile.read(is_forgotten).await? {
+            let Event::Message(envelope) = &entry.event else { continue };
+            let Some(key) = UsedKey::from_message(own, &envelope.message) else { continue };
+            if context.profile.read(move |database| key.is_forgotten(database, own.account)).await?
+            {
                 return Ok(true);
             }
-            is_report_due &= reported_key.is_none();
+            is_report_due &= matches!(key, UsedKey::Sent(_));
         }
     }
-    Ok(false)
 }
 
 /// The first message of a process waits for them.

@@ -18,6 +18,7 @@ use super::sealing::seal_queued_rows;
 use crate::context::outcomes::Outcome;
 use crate::crypto::sealer::Sender;
 use crate::draft::Saved;
+use crate::forgotten_keys::WasOnlyDevice;
 use crate::groups::Groups;
 use crate::key_fetch::KeyFetch;
 use crate::message_id::HeaderId;
@@ -110,6 +111,9 @@ pub(super) fn run_transaction(
     if let Some(list) = &input.own_devices {
         store_device_list(database, list)?;
         report_omitted_copies(database, input.own)?;
+    }
+    if keys.restore_checks.is_gap_checked {
+        WasOnlyDevice::delete_after_addition(database, input.own.account)?;
     }
     if input.results.iter().any(|(.., result)| result.is_err()) {
         keys.doubtful_through = None;

@@ -22,6 +22,7 @@ use crate::addresses::read_address_notice;
 use crate::conversations::expiry::erase_expired_messages;
 use crate::crypto::opener::{OpenError, Opener, create_unreadable_error};
 use crate::device_changes::{apply_changes, is_removal_known};
+use crate::forgotten_keys::check_used_key;
 use crate::groups::exchange::Reading;
 use crate::message_id::HeaderId;
 use crate::payload::notice::Notice;
@@ -194,6 +195,7 @@ impl<'a> EntryReader<'a> {
     pub fn open_message(&mut self, message: &Message) -> Result<EntryKind, OpenError> {
         let peer = Peer { account: message.flow.sender, device: message.flow.device };
         let (payload, identity_key) = self.opener.authenticate_sender(message)?;
+        check_used_key(self.database, self.recipient, message)?;
         self.to_repairs().store_receipts(
             peer.device,
             &payload.sender_devices,

@@ -6,6 +6,7 @@ use super::EntryReader;
 use super::deferred::take_deferred_entry;
 use crate::crypto::opener::{OpenError, create_unreadable_error};
 use crate::device_changes::is_removal_known;
+use crate::forgotten_keys::check_used_key;
 use crate::groups::exchange::Reading;
 use crate::payload::notice::{HomeTime, Notice};
 use crate::payload::{Payload, Purpose};
@@ -23,6 +24,7 @@ impl EntryReader<'_> {
     pub fn scan_message(&mut self, message: &Message) -> Result<bool, OpenError> {
         let peer = Peer { account: message.flow.sender, device: message.flow.device };
         let (payload, _) = self.opener.authenticate_sender(message)?;
+        check_used_key(self.database, self.recipient, message)?;
         self.to_repairs().store_receipts(
             peer.device,
             &payload.sender_devices,
