@@ -4,7 +4,7 @@ use vireo_client::{Client, Draft, EntryKind, MessageStatus};
 use vireo_faults::flip_bit_in_pattern;
 use vireo_protocol::{Cursor, Event, ReadTimeline};
 
-use super::devices::import_device;
+use super::devices::link_device;
 use super::interruptions::query_profile;
 use super::outcomes::{BLOCKED, send_draft};
 use super::restored_sender::flush_own_notices;
@@ -115,7 +115,7 @@ async fn former_only_device_keeps_its_idempotency_keys_after_a_finished_check() 
         let federation = TestFederation::start(2).await;
         let (phone, bob) = create_outdated_backup(&federation).await;
         let phone = if is_running {
-            import_device(&federation, &phone, "laptop").await;
+            link_device(&federation, &phone, "laptop", false).await;
             apply_timeout(phone.synchronize()).await.unwrap();
             phone
         } else {
@@ -124,7 +124,8 @@ async fn former_only_device_keeps_its_idempotency_keys_after_a_finished_check() 
         };
         flush_own_notices(&phone).await;
         let account = phone.account();
-        phone.close().await.unwrap();
+        // `close` would scan the report, which also ends the search of later processes.
+        drop(phone);
         for _ in 0..3 {
             assert_eq!(
                 send_text(&bob, account, &"x".repeat(90_000)).await,
