@@ -19,3 +19,10 @@ requirement is shown. Two runs of ae6e30d with 4,000 idle relays cost the leader
 the generator reached only 510 and 897 renewals a second, and the runs included each relay's first snapshot download.
 
 **Open.** Every relay reads each descriptor change at the leader, so that cost grows with the federation.
+
+## Later runs
+
+[The results](../docs/performance/directory.md#nodes-with-their-own-cores) have the current figures. Three runs of `51960d01` gave 120,000 to 127,000 registrations a second in batches of 256, and 73,000 to 79,000 in batches of 4.
+
+Batches of 4 stay below 100,000 with a leader that uses 4.2 of its 8 cores, and the cause is not found. Four outstanding requests for each relay raised 77,000 only to 83,000, so it is not latency. A profile on an overloaded machine showed no
+dominant thread. The followers and the leader together take 89 µs for a registration instead of 57, so the cost of many small Raft entries is the next suspect. No other design was tried.

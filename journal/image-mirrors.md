@@ -95,7 +95,8 @@ The next run passed with 8.5 s, and the copy took 19 s instead of 21. **The chan
 had doubled once more, and the backlog took 6.7 s. Shorter logs between images would cut the first two, and add to the images' bytes.
 
 Two earlier runs at 10 GB shared one volume of 79 GB. One had no image mirror, and the other's lacked room and had no image yet; it needs three times the store. They show what happens without one: the restore took 44 s, and a lost mirror paused saves for 82 s.
-Both workloads now give the relay a standalone image mirror, and wait for its first image.
+Both workloads now give the relay a standalone image mirror, and wait for its first image. `lost_large_mirror_disk.toml` then passed at `f72a2dd9`, with a longest save of 116 ms.
+Its image was only 30 s old, and the image mirror had no limit on its bandwidth, so that is not the worst case.
 
 ## A takeover
 

@@ -39,3 +39,4 @@ Their senders had begun a lookup when the link failed, and waited 8 s for it. Th
 A flow now continues once its link is up, and a start without the directory counts as a failed lookup.
 In one shortened run on a busy machine, 99% of each second's messages then arrived within the downtime plus 6 s. A few waited for the directory, probably as first messages of their flows.
 The full workload then passed at 2f54037d, with unoptimized binaries on a machine whose other processes used 70% of its cores: the longest of 414,603 delays was the downtime plus 5.9 s.
+A later run shared its processors with a simulator campaign, so that the driver itself lagged by 4 s. It violated no invariant, but **failed** its criterion with 242 s, for a message sent a minute after the first reboot. It was not repeated.
