@@ -11,7 +11,8 @@ use syn::{ImplItem, Item};
 const MODULES: &str = "
     platform error group_id message_id attachment entry draft peer device_list priority_semaphore outages payload
     profile crypto
-    copies omitted_copies device_changes home_changes settings_record addresses conversations repair groups reader approvals
+    copies omitted_copies forgotten_keys device_changes home_changes settings_record addresses conversations repair groups
+    reader approvals
     session options discovery context
     transfers key_fetch pages former_homes outcomes reviews inbox outbox maintenance
     client";
