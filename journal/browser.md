@@ -80,3 +80,7 @@ the calls that are sent to its predecessor meanwhile fail.
 ## Development certificates
 
 Chromium has no Ed25519 certificates, and a self-signed P-256 one needs a click for each relay's port. So the relays of `vireo dev` also accept plaintext from loopback.
+
+## Open
+
+Attachments have no figure from an idle machine since the use of Web Crypto. At a load average of 150, 200 MB took 9.3 s up and 4.9 s down, against 10.9 and 7.6 s before it and a target of 2 s.

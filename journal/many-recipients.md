@@ -60,3 +60,9 @@ So a copy costs 0.37 of a message of `ae6e30d`, against an aim of a third. Witho
 The upload was the smaller part of the cost. In a profile on a loaded machine, the senders' event loops took 36% and the recipients' 34%, of which a quarter was writes to the devices' sockets.
 Checkpoints took 9%, and logs and mirrors 19%. No function but `memmove` exceeded 3%. Each copy still writes a key record twice, its flow row three times, an outbox row and a queue row, and
 its whole envelope at the recipient. To halve that, the copies that are resolved within a commit or two would have to share one row.
+
+## The active group
+
+One run of `limits/active_group.toml` on `c655a860` has a p99 of 240 ms at 5 messages/s and 159 ms at 20, against 100. One with profile-guided optimization, on `1da456f7`, had 108 and 86.
+Over the whole run, the tail is in the 2-core relay's queue of deliveries: a p99 of 143 ms, against 32 ms in their handlers and 22 ms in their commit. All relays together used 1.8 cores.
+The cause of the increase is not known, and no other design was tried.
