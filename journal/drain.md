@@ -140,3 +140,29 @@ which allows each destination about 400 accounts a second. For accounts with 256
 
 The control exceeds the limit of 250 ms by itself, so the drain is not what stands in the way. The metric includes a route's lookup and the three round trips of a link's first dial, at up to 280 ms each.
 The bystanders send 3,600 messages over 55 links that the preload does not open, so dials are probably about 1% of the samples; they were not counted. A shorter dial, with `Hello` and the first credit in the TLS handshake's last flight, was not built.
+
+## The shutdown with and without mirrors
+
+With mirrors, `shutdown.toml` misses one criterion at `d4a42a87`: other accounts' p99 is 1,696 ms, against 250. The relays used 13 of 32 cores, and switched mirrors 407 times.
+The tail concentrates on no relay. All 400 relays and their mirrors share one disk, as in `restart.toml`; that is the suspected cause, but no run has isolated it. On separate machines,
+206,706 accounts [left in 126 s](full-size.md). A run beside `dedup.toml` on the same disk stalled both for up to 35 s, and did not finish its audit in time.
+
+The builds without mirrors measured:
+
+| | Target | No fault | Destination killed | Source killed |
+|---|---|---|---|---|
+| All accounts have left | 180 s | 101 s | 101 s | 104 s |
+| Delivery to a moving account, p99 | 2,000 ms | 23 ms | 17 ms | 1,094 ms |
+| Delivery to or from one, maximum | 60 s | 0.8 s | 8.4 s | 10.3 s |
+| Delivery between other accounts, p99 | 250 ms | 20 ms | 12 ms | 14 ms |
+| Redirects of one message per move, maximum | 1 | 1 | 1 | 1 |
+| Redirects followed, in total | | | 976 | 341 |
+
+Each column is one run that passes: of `202c59b` without a fault, and of `31a53ab` with one.
+
+- The default rate limit of 2,000 accounts a second sets the time.
+- A killed relay is down for 3 s, from 50 s after the drain starts; the p99 figures exclude those 3 s. Delays stay high for
+  6 s more, while its devices reconnect with the workload's backoff of up to 8 s.
+- The variant without the change feed passes too: 101 s, a p99 of 15 ms to moving accounts, and at most one redirect.
+- 400 relays saturate 8 cores, where the drain can miss the 180 s. With 50 ms added to every relay's fsync, 20,000
+  accounts leave for 39 destinations in 20 s.
